@@ -69,6 +69,9 @@ const SETTABLE: &str = "alter_algorithm check_constraint_checks column_compressi
     innodb_default_encryption_key_id innodb_ft_enable_stopword innodb_strict_mode lock_wait_timeout max_sort_length \
     max_statement_time old_alter_table sql_if_exists sql_notes system_versioning_alter_history unique_checks";
 
+/// Those of them that leave the same rows, indexes and definition without it. A replica of the binlog passes over `SET STATEMENT`.
+const DISPENSABLE: &str = "alter_algorithm innodb_strict_mode system_versioning_alter_history";
+
 /// The words that it may give them. Any other could be a variable of a stored program.
 const WORDS: &str = "copy default error false inplace instant keep nocopy off on true";
 
@@ -92,13 +95,14 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), ClientError> {
     let sets = |name: &str| settings.iter().any(|[it, _]| it.eq_ignore_ascii_case(name.as_bytes()));
     // `old_alter_table` is another name for `alter_algorithm`.
     for name in thread.overridden_variables().into_iter().filter(|name| name != "old_alter_table") {
+        let is_dispensable = is_listed(DISPENSABLE, name.as_bytes());
         // None bears on dropping an event, which the server does under those that the event has set.
-        if !is_known(&name) && !sets(&name) && !thread.is_dropping_event() {
-            let advice =
-                match is_listed(SETTABLE, name.as_bytes()) && thread.subject() == Some(Subject::Tables) {
-                    true => format!("use SET STATEMENT {name} = ... FOR"),
-                    false => format!("first SET {name} = DEFAULT"),
-                };
+        if !(is_known(&name) || (is_dispensable && sets(&name)) || thread.is_dropping_event()) {
+            let advice = match is_dispensable && thread.subject() == Some(Subject::Tables) {
+                true => format!("use SET STATEMENT {name} = ... FOR"),
+                false if sets(&name) => "leave it out, or give every server that value".into(),
+                false => format!("first SET {name} = DEFAULT"),
+            };
             return Err(ClientError::unrepeatable(&format!("replicas lack this session's {name}; {advice}")));
         }
     }
