@@ -42,6 +42,7 @@ struct Column {
     /// Whether it is a `CHAR` or a `BINARY`.
     is_padded: bool,
     is_integer_or_text: bool,
+    is_timestamp: bool,
     is_nullable: bool,
     is_virtual: bool,
     is_auto_increment: bool,
@@ -154,6 +155,29 @@ impl Indexes {
     pub fn has_virtual_key(&self) -> bool {
         let is_virtual = |&(place, _): &(usize, bool)| self.columns[place].is_virtual;
         self.keys.iter().any(|key| key.is_hashed || key.parts.iter().any(is_virtual))
+    }
+
+    /// Whether a key has a value that is computed in some time zone. `expressions` are those of the virtual columns, by place.
+    pub fn has_key_by_zone(&self, expressions: &[(usize, Vec<u8>)]) -> bool {
+        let mut by_zone = Vec::new();
+        // A virtual column can use only those before it.
+        for (place, text) in expressions {
+            let reads_zone = |word: &[u8]| {
+                let name = String::from_utf8_lossy(word).trim_matches('`').to_lowercase();
+                let is_named = |(at, it): (usize, &Column)| {
+                    it.name == name && (it.is_timestamp || by_zone.contains(&at))
+                };
+                word == b"from_unixtime"
+                    || word == b"unix_timestamp"
+                    || self.columns.iter().enumerate().any(is_named)
+            };
+            if self.columns.get(*place).is_some_and(|it| it.is_timestamp)
+                || crate::tokens(text).any(reads_zone)
+            {
+                by_zone.push(*place);
+            }
+        }
+        self.keys.iter().flat_map(|key| &key.parts).any(|(place, _)| by_zone.contains(place))
     }
 
     /// The place of each key that names a virtual column, and whether it is unique.
@@ -340,6 +364,7 @@ impl Column {
             telling_bytes: start..start + telling,
             is_padded: code == 254,
             is_integer_or_text: matches!(code, 1..=3 | 8 | 9 | 15 | 249..=254),
+            is_timestamp: matches!(code, 7 | 17),
             is_nullable: flags & NULLABLE != 0,
             is_virtual: false,
             is_auto_increment: number(record, 10, 1)? == AUTO_INCREMENT,

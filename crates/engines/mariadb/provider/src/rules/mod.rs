@@ -76,6 +76,7 @@ pub fn check(catalog: Catalog, thread: &Thread, occasion: Occasion) -> Result<()
         Occasion::Defining(table) => {
             table_rules::check(catalog, table)?;
             table_rules::check_time_zone(thread, table)?;
+            table_rules::check_zone_of_keys(thread, table)?;
             table_rules::check_lists(thread, table)
         }
         Occasion::Renaming(paths) => foreign_keys::check_renaming(catalog, paths),

@@ -116,6 +116,20 @@ pub fn check_time_zone(thread: &Thread, table: &NewTable) -> Result<(), ClientEr
     Ok(())
 }
 
+/// Members fill a key in the server's time zone, and a replica of the binlog in that of the statement.
+pub fn check_zone_of_keys(thread: &Thread, table: &NewTable) -> Result<(), ClientError> {
+    let has_key = || {
+        let (definition, indexes) = (Definition::parse(&table.definition), Indexes::parse(&table.definition));
+        definition.zip(indexes).is_some_and(|(it, indexes)| indexes.has_key_by_zone(&it.virtual_columns))
+    };
+    if table.original.is_some() && !table.is_instant && thread.has_own_time_zone() && has_key() {
+        return Err(ClientError::unrepeatable(
+            "a replica of the binlog would fill a virtual column's key in this time zone; first SET time_zone = DEFAULT",
+        ));
+    }
+    Ok(())
+}
+
 /// An `ALTER TABLE` that may fill a column works out the constants of each `IN` with its own date and modes, as earlier builds do.
 /// It must not fill an index from those, since every other statement takes the server's.
 pub fn check_lists(thread: &Thread, table: &NewTable) -> Result<(), ClientError> {

@@ -142,6 +142,12 @@ impl Thread {
         Variable::TIME_ZONE.read(self, SESSION)
     }
 
+    /// Whether that is not the server's. A member's system is in UTC, which drivers and dumps name otherwise.
+    pub fn has_own_time_zone(&self) -> bool {
+        let zones = [SESSION, GLOBAL].map(|scope| Variable::TIME_ZONE.read(self, scope));
+        zones[0] != zones[1] && !zones.iter().all(|it| matches!(&it[..], b"SYSTEM" | b"+00:00" | b"UTC"))
+    }
+
     /// Whether the client sends its statements in UTF-8.
     pub fn speaks_utf8(&self) -> bool {
         Variable::CHARACTER_SET.read(self, SESSION).starts_with(b"utf8")
