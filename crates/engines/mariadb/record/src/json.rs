@@ -42,7 +42,9 @@ pub fn to_json(txn: Txn<'_>) -> Result<Json, Error> {
         }
         // If there are several statements, the earlier ones only prepare for the last.
         Change::Statement { database, text } => {
-            let [database, text] = [database, text].map(String::from_utf8_lossy);
+            let database = String::from_utf8_lossy(database);
+            let text =
+                binlog::text::decode_statement(text, binlog::collations(events).map(|[client, ..]| client));
             json["schema"] = json!({ "op": "statement", "database": database, "sql": text });
         }
     })

@@ -15,12 +15,22 @@ pub(super) fn decode(bytes: &[u8], collation: usize) -> Json {
     if is_latin1(collation) {
         let special = |byte: u8| LATIN1_FROM_0X80.chars().nth(byte.checked_sub(0x80)?.into());
         bytes.iter().map(|&byte| special(byte).unwrap_or(byte.into())).collect::<String>().into()
-    } else if collation == BINARY && bytes.contains(&0) {
+    } else if collation == BINARY {
         json!({ "hex": hex() })
-    } else if collation == BINARY || is_utf8(collation) {
+    } else if is_utf8(collation) {
         str::from_utf8(bytes).map_or_else(|_| json!({ "hex": hex() }), Json::from)
     } else {
         json!({ "hex": hex(), "collation": collation })
+    }
+}
+
+/// The same for a statement that a client has sent in that collation. Each but `swe7` reads ASCII alike.
+pub(crate) fn decode_statement(bytes: &[u8], collation: Option<u32>) -> Json {
+    const UTF8: usize = 45;
+    match collation.map_or(UTF8, |it| it as usize) {
+        swedish @ (10 | 82 | 1034 | 1106) => decode(bytes, swedish),
+        collation if collation == BINARY || bytes.is_ascii() => decode(bytes, UTF8),
+        collation => decode(bytes, collation),
     }
 }
 

@@ -19,7 +19,7 @@ const OBJECTS: &str = "database event function index package procedure role sche
 
 /// `schema` is as `synod tail` prints it. See [`Driver::effects`](crate::engines::Driver::effects).
 pub fn of(schema: &Json, next: Option<&[u8]>) -> Vec<Effect> {
-    let Some((database, sql)) = schema["database"].as_str().zip(schema["sql"].as_str()) else {
+    let Some((database, sql)) = schema["database"].as_str().zip(text_of(&schema["sql"])) else {
         return Vec::new();
     };
     let has_kept_definitions = match next.map(Record::decode) {
@@ -27,10 +27,17 @@ pub fn of(schema: &Json, next: Option<&[u8]>) -> Vec<Effect> {
         Some(Ok(Record::SchemaResult { digest, .. })) => digest.is_some_and(Changes::are_none_in),
         _ => false,
     };
-    let words = words(sql);
+    let words = words(&sql);
     let mut reader = Reader { database, rest: &words, is_conditional: false };
     let effects = reader.statement();
     if reader.is_conditional && has_kept_definitions { Vec::new() } else { effects }
+}
+
+/// A statement that is printed as bytes still has its keywords, and most names, in ASCII.
+fn text_of(sql: &Json) -> Option<String> {
+    let Some(digits) = sql["hex"].as_str() else { return sql.as_str().map(String::from) };
+    let bytes = (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok());
+    Some(String::from_utf8_lossy(&bytes.collect::<Option<Vec<u8>>>()?).into())
 }
 
 /// The tokens, with each dot apart, and with a name whole even if it has a doubled quote.
