@@ -60,6 +60,7 @@ pub(crate) unsafe fn after_engines() -> Result<(), String> {
         returning::install()?;
         cleared::install()?;
         crate::session::status::install()?;
+        crate::session::gtids::install()?;
         lookups::install()?;
         // Both replace one entry, and the second calls the first.
         row_types::install()?;

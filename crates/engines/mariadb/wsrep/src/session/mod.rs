@@ -4,6 +4,7 @@ pub(crate) mod answers;
 pub(crate) mod batches;
 pub(crate) mod cleared;
 pub(crate) mod clock;
+pub(crate) mod gtids;
 pub(crate) mod interruptions;
 pub(crate) mod locking_reads;
 pub(crate) mod logins;

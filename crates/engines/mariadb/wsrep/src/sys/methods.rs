@@ -49,8 +49,14 @@ pub(crate) type Create = unsafe extern "C" fn(Opaque, *const c_char, Opaque, Opa
 pub(crate) type SendOk = unsafe extern "C" fn(Opaque, c_uint, c_uint, u64, u64, *const c_char) -> bool;
 /// It takes the status and the number of warnings, and ends a result.
 pub(crate) type SendEnd = unsafe extern "C" fn(Opaque, c_uint, c_uint) -> bool;
+/// It takes the session and the prefix of the variable's name, and gives the text of its value.
+pub(crate) type GlobalValue = unsafe extern "C" fn(Opaque, Opaque, Opaque) -> *const c_char;
 
 // Answers.
+pub(crate) const GLOBAL_GTID: Method<GlobalValue> = Method::new(
+    "Sys_var_gtid_binlog_pos",
+    "_ZNK23Sys_var_gtid_binlog_pos16global_value_ptrEP3THDPK25st_mysql_const_lex_string",
+);
 pub(crate) const SEND_OK: Method<SendOk> = Method::new("Protocol_text", "_ZN8Protocol7send_okEjjyyPKc");
 pub(crate) const SEND_END: Method<SendEnd> = Method::new("Protocol_text", "_ZN8Protocol8send_eofEjj");
 
