@@ -66,53 +66,26 @@ pub fn creates_table_with_strictness(statement: &[u8]) -> bool {
 /// What a replica is sent for a function that may write and is not deterministic. One with a binlog of its own refuses that
 /// unless it trusts such functions. That one alone is told that it `READS SQL DATA`, which does not limit what it does.
 pub fn for_distrustful_replicas(statement: &[u8]) -> Option<Vec<u8>> {
-    let is =
-        |word: &[u8], keywords: &[&str]| keywords.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes()));
-    let words = Vec::from_iter(tokens(statement));
-    let offset = |word: &[u8]| word.as_ptr().addr() - statement.as_ptr().addr();
-    let open = words.iter().position(|it| *it == b"(").unwrap_or(words.len());
-    // A name that is no keyword here is quoted, as the server has worded the statement.
-    let kinds = [
-        "function",
-        "procedure",
-        "package",
-        "table",
-        "view",
-        "trigger",
-        "event",
-        "index",
-        "user",
-        "role",
-        "database",
-        "schema",
-        "sequence",
-    ];
-    words[..open].iter().find(|it| is(it, &kinds)).filter(|it| is(it, &["function"]))?;
-    let harmless = if words[..open].iter().any(|it| is(it, &["alter"])) {
-        words.iter().find(|it| is(it, &["contains", "modifies"]))?;
-        let last = words.iter().rfind(|it| **it != b";")?;
-        let (start, rest) = statement.split_at(offset(last) + last.len());
-        [start, b" READS SQL DATA", rest].concat()
-    } else {
-        // The server words it with a line for its type, and then one for each characteristic.
-        words.first().filter(|it| is(it, &["create"]))?;
-        let mut depth = 0;
-        let close = words[open..].iter().find(|it| {
-            depth += i32::from(**it == b"(") - i32::from(**it == b")");
-            depth == 0
-        })?;
-        let line = offset(close) + statement[offset(close)..].iter().position(|it| *it == b'\n')? + 1;
-        let (start, rest) = statement.split_at(line);
-        let rest = rest.strip_prefix(b"    MODIFIES SQL DATA\n").unwrap_or(rest);
-        if ["NO SQL", "READS SQL DATA", "DETERMINISTIC"]
-            .iter()
-            .any(|it| rest.starts_with(format!("    {it}\n").as_bytes()))
-        {
-            return None;
-        }
-        [start, b"    READS SQL DATA\n", rest].concat()
-    };
-    let [harmless, own] =
-        [&harmless, statement].map(|text| String::from_iter(text.iter().map(|it| format!("{it:02x}"))));
+    // The server words it: with its names in quotes, a line that ends with its type, and one for each characteristic.
+    const OPENING: [&[u8]; 7] = [b"CREATE", b"OR", b"REPLACE", b"DEFINER", b"=", b"@", b"AGGREGATE"];
+    let mut words = tokens(statement);
+    words.find(|it| !OPENING.contains(it) && !b"`\"".contains(&it[0])).filter(|it| *it == b"FUNCTION")?;
+    let mut depth = 0;
+    let close = words.find(|it| {
+        depth += i32::from(*it == b"(") - i32::from(*it == b")");
+        depth == 0 && *it == b")"
+    })?;
+    let after = close.as_ptr().addr() - statement.as_ptr().addr();
+    let (start, rest) =
+        statement.split_at(after + statement[after..].iter().position(|it| *it == b'\n')? + 1);
+    let rest = rest.strip_prefix(b"    MODIFIES SQL DATA\n").unwrap_or(rest);
+    if ["NO SQL", "READS SQL DATA", "DETERMINISTIC"]
+        .iter()
+        .any(|it| rest.starts_with(format!("    {it}\n").as_bytes()))
+    {
+        return None;
+    }
+    let hex = |text: &[u8]| String::from_iter(text.iter().map(|it| format!("{it:02x}")));
+    let (harmless, own) = (hex(&[start, b"    READS SQL DATA\n", rest].concat()), hex(statement));
     Some(format!("EXECUTE IMMEDIATE IF(@@log_bin AND NOT @@log_bin_trust_function_creators, x'{harmless}', x'{own}')").into())
 }
