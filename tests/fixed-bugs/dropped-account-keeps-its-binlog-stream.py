@@ -2,7 +2,6 @@
 
 Expected: the stream ends, as `KILL USER` ends it on a stock server.
 Seen: it gets a row that is written 15 s later. In the control the reader has to connect again.
-It is played on request.
 """
 
 import time

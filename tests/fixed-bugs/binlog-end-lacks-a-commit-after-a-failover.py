@@ -1,4 +1,4 @@
-"""In a failover, the binlog address names an end of the log that lies before acknowledged commits. It depends on timing.
+"""In a failover, the binlog address names an end of the log that lies before acknowledged commits.
 
 A large transaction and a payment are acknowledged, `SELECT @@gtid_binlog_pos` includes them, and the primary crashes.
 Its successor is elected while it still applies them. A client keeps asking the same at the binlog address.

@@ -5,7 +5,6 @@ payment. A reader gets it all the same. Stop that replica's log node for 8 s, an
 Expected: the reader waits, or gets an error after which it tries again. It "resumes after any fault".
 Happens: it gets 1236, which stops a stock replica. The same read works afterwards.
 With `control` the log node stays up.
-It is played on request.
 """
 
 from lib import *

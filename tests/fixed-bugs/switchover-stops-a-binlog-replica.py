@@ -1,4 +1,4 @@
-"""A stock replica that is amid its opening queries as a switchover begins stops reading for good. It depends on timing.
+"""A stock replica that is amid its opening queries as a switchover begins stops reading for good.
 
 To meet that moment, a replica connects to the binlog address again whenever it has connected, beside a trickle of payments
 and up to 20 switchovers. Add `minority` to have the primary lose both peers for 5 s instead, up to six times.
