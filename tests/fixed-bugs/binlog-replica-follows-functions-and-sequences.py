@@ -20,6 +20,8 @@ cluster.sql(
     "CREATE PROCEDURE p() MODIFIES SQL DATA SELECT 1",
     "CREATE SEQUENCE s NOCACHE",
     "ALTER SEQUENCE s INCREMENT BY 7 MAXVALUE 9000 NOCACHE RESTART 5000",
+    "SELECT NEXTVAL(s)",
+    "ALTER SEQUENCE s NOCACHE RESTART 20",
     "CREATE DATABASE unseen",
     "CREATE SEQUENCE unseen.s NOCACHE",
     "ALTER SEQUENCE unseen.s NOCACHE RESTART 3",
@@ -30,6 +32,7 @@ cluster.sql("CREATE FUNCTION l() RETURNS CHAR(9) RETURN 'Zürich'", charset="lat
 ROUTINES = "SELECT name, param_list, returns, body, definer, sql_mode, comment, security_type, character_set_client"
 wrong = [
     compare(cluster, logging, "SELECT * FROM s"),
+    compare(cluster, plain, "SELECT * FROM s"),
     compare(cluster, logging, f"{ROUTINES}, is_deterministic FROM mysql.proc WHERE db = 'd' ORDER BY 1"),
     compare(cluster, plain, f"{ROUTINES}, sql_data_access FROM mysql.proc WHERE db = 'd' ORDER BY 1"),
     logging.sql("SHOW DATABASES LIKE 'unseen'"),

@@ -44,7 +44,8 @@ const MAY_IGNORE: u16 = 0x80;
 /// A GTID's flags for a transaction (transactional, may be applied in parallel), and for a statement (stands alone,
 /// may be applied in parallel, DDL).
 const OF_TRANSACTION: u8 = 4 | 8;
-const OF_STATEMENT: u8 = STANDS_ALONE | 8 | 32;
+const OF_STATEMENT: u8 = STANDS_ALONE | 8 | DDL;
+const DDL: u8 = 32;
 const STANDS_ALONE: u8 = 1;
 /// Tells a replica that its `UNTIL` condition is met.
 const UNTIL_REACHED: u32 = 1 << 28;
@@ -196,8 +197,12 @@ impl Encoder {
                         out,
                     )?
                 }
-                // A replica that filters by table passes over every `ALTER SEQUENCE`, but takes its row.
-                None => self.transaction(point, time, &record.sequence_row().unwrap_or_default(), out)?,
+                // A replica that filters by table passes over every `ALTER SEQUENCE`, but takes its row. Without that flag it
+                // would take only the next value, and only a higher one.
+                None => match record.sequence_row() {
+                    Some(row) => self.flagged_transaction(point, time, OF_TRANSACTION | DDL, &row, out)?,
+                    None => self.transaction(point, time, &[], out)?,
+                },
             },
             Record::SchemaChange { events, is_provisional, .. } => {
                 self.change = Some((point, time, events.to_vec(), is_provisional))
@@ -241,7 +246,18 @@ impl Encoder {
         rows: &[u8],
         out: &mut Outbox,
     ) -> Result<(), Stranded> {
-        let (gtid, xid) = (self.gtid(point, OF_TRANSACTION), point.position.0.to_le_bytes());
+        self.flagged_transaction(point, time, OF_TRANSACTION, rows, out)
+    }
+
+    fn flagged_transaction(
+        &mut self,
+        point: Point,
+        time: u32,
+        flags: u8,
+        rows: &[u8],
+        out: &mut Outbox,
+    ) -> Result<(), Stranded> {
+        let (gtid, xid) = (self.gtid(point, flags), point.position.0.to_le_bytes());
         let mut group = vec![
             Event { time, kind: GTID, flags: SUPPRESS_USE, body: &gtid },
             Event { time, kind: QUERY, flags: SUPPRESS_USE, body: BEGIN },
