@@ -33,10 +33,11 @@ def check():
         "SHOW LOCAL VARIABLES LIKE 'gtid_binlog_pos' # why": (("gtid_binlog_pos", gtid),),
         "COMMIT; SHOW VARIABLES WHERE Variable_name IN ('log_bin')": (("log_bin", "ON"),),
         "CALL d.place()": (("unknown",),),
-        "SELECT MAX(variable_value) FROM information_schema.global_variables "
-        "WHERE variable_name LIKE 'gtid_b%'": (("unknown",),),
+        "SELECT MAX(variable_value) FROM information_schema.global_variables WHERE variable_name LIKE 'gtid_b%'": (
+            ("unknown",),
+        ),
         "SHOW STATUS LIKE 'binlog_snapshot_%'": snapshot,
-        "SHOW GLOBAL STATUS LIKE 'Binlog_snapshot_position'": snapshot[1:],
+        "SHOW GLOBAL STATUS LIKE '%snapshot_position'": snapshot[1:],
     }.items():
         if (got := last_result(reader, sql)) != expected:
             wrong.append((sql, got, expected))

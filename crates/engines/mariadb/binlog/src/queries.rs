@@ -120,16 +120,15 @@ impl<'a> Query<'a> {
         true
     }
 
-    /// Reads `SHOW VARIABLES`, or a `SHOW STATUS` that is after the binlog.
+    /// Reads `SHOW VARIABLES`, or a `SHOW STATUS` that may list the snapshot's position.
     fn read_listing(&mut self, words: &[&[u8]]) -> Option<()> {
         let start = 2 + usize::from(is(words.get(1)?, &["global", "session", "local"]));
         let (head, condition) = words.split_at_checked(start).filter(|_| is(words[0], &["show"]))?;
         let scope = if is(head[1], &["global"]) { "GLOBAL" } else { "SESSION" };
+        let is_about_others = matches!(condition, [_, [b'\'', first, ..]] if first.is_ascii_alphabetic() && !b"bB".contains(first));
         let (kind, names) = match head[start - 1] {
             kind if is(kind, &["variables"]) => ("VARIABLES", [&GTIDS[..], &SETTINGS].concat()),
-            kind if is(kind, &["status"]) && condition.iter().any(|it| mentions(it, "binlog")) => {
-                ("STATUS", SNAPSHOT.into())
-            }
+            kind if is(kind, &["status"]) && !is_about_others => ("STATUS", SNAPSHOT.into()),
             _ => return None,
         };
         let listing = Answer::Listing { table: format!("{scope}_{kind}"), names };
