@@ -78,8 +78,13 @@ async fn an_indexed_virtual_column_is_computed_under_the_servers_settings() {
             &format!("{} | DELETE FROM t WHERE id = 1", insert("4_to_5")),
         )
         .await;
+        // A replica of the binlog would fill the key in the session's zone.
+        let refusal = match setting.starts_with("time_zone") {
+            true => "| 1235 ALTER TABLE t ADD KEY (g, id) | SET time_zone = DEFAULT",
+            false => "",
+        };
         let script = format!(
-            "SET {setting} | DELETE FROM parent WHERE id = 4
+            "SET {setting} | DELETE FROM parent WHERE id = 4 {refusal}
             | SET sql_mode = '', div_precision_increment = DEFAULT, default_regex_flags = DEFAULT
             | ALTER TABLE t ADD KEY (g, id)"
         );
