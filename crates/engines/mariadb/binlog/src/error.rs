@@ -23,8 +23,14 @@ pub enum Error {
         "Access denied; you need the REPLICATION SLAVE privilege, or `binlog = true` in your [[users]] entry"
     )]
     Denied,
+    #[error("A statement has changed the rights of this reader's account; connect again")]
+    Revoked,
     #[error("The binlog server does not support {0}")]
     Unsupported(&'static str),
+    #[error(
+        "The binlog server cannot give {0} in this statement; use SELECT @@gtid_binlog_pos or SHOW MASTER STATUS"
+    )]
+    Spelling(&'static str),
     #[error(transparent)]
     Stranded(#[from] Stranded),
 }
@@ -88,10 +94,10 @@ impl Error {
         let (code, state) = match self {
             Self::Connection(_) => return None,
             Self::Primary(error) => return Some(error.clone()),
-            Self::Unavailable(_) | Self::Full => (1040, "08004"),
+            Self::Unavailable(_) | Self::Full | Self::Revoked => (1040, "08004"),
             Self::Displaced => (4052, "HY000"),
             Self::Denied => (1227, "42000"),
-            Self::Unsupported(_) => (1235, "42000"),
+            Self::Unsupported(_) | Self::Spelling(_) => (1235, "42000"),
             Self::Stranded(_) => (1236, "HY000"),
         };
         Some(ServerError::new(code, state, self.to_string()))

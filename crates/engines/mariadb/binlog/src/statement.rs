@@ -62,3 +62,30 @@ pub fn creates_table_with_strictness(statement: &[u8]) -> bool {
     let mut words = words.filter(|word| !is(word, "or") && !is(word, "replace"));
     is_set && ["create", "table"].iter().all(|keyword| words.next().is_some_and(|word| is(word, keyword)))
 }
+
+/// What a replica is sent for a function that may write and is not deterministic. One with a binlog of its own refuses that
+/// unless it trusts such functions. That one alone is told that it `READS SQL DATA`, which does not limit what it does.
+pub fn for_distrustful_replicas(statement: &[u8]) -> Option<Vec<u8>> {
+    // The server words it: with its names in quotes, a line that ends with its type, and one for each characteristic.
+    const OPENING: [&[u8]; 7] = [b"CREATE", b"OR", b"REPLACE", b"DEFINER", b"=", b"@", b"AGGREGATE"];
+    let mut words = tokens(statement);
+    words.find(|it| !OPENING.contains(it) && !b"`\"".contains(&it[0])).filter(|it| *it == b"FUNCTION")?;
+    let mut depth = 0;
+    let close = words.find(|it| {
+        depth += i32::from(*it == b"(") - i32::from(*it == b")");
+        depth == 0 && *it == b")"
+    })?;
+    let after = close.as_ptr().addr() - statement.as_ptr().addr();
+    let (start, rest) =
+        statement.split_at(after + statement[after..].iter().position(|it| *it == b'\n')? + 1);
+    let rest = rest.strip_prefix(b"    MODIFIES SQL DATA\n").unwrap_or(rest);
+    if ["NO SQL", "READS SQL DATA", "DETERMINISTIC"]
+        .iter()
+        .any(|it| rest.starts_with(format!("    {it}\n").as_bytes()))
+    {
+        return None;
+    }
+    let hex = |text: &[u8]| String::from_iter(text.iter().map(|it| format!("{it:02x}")));
+    let (harmless, own) = (hex(&[start, b"    READS SQL DATA\n", rest].concat()), hex(statement));
+    Some(format!("EXECUTE IMMEDIATE IF(@@log_bin AND NOT @@log_bin_trust_function_creators, x'{harmless}', x'{own}')").into())
+}
