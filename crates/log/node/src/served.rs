@@ -5,9 +5,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use synod_client::protocol::Call;
 use synod_config::Config;
-use synod_net::{Credentials, generation};
+use synod_net::{Credentials, Listener, generation};
+use synod_telemetry::Metrics;
+use synod_types::Generation;
 
 fn file(credentials: &Credentials) -> Option<PathBuf> {
     Some(credentials.generation_file()?.with_file_name(format!("served-{}", credentials.cluster())))
@@ -23,15 +26,29 @@ pub fn note(credentials: &Credentials) {
     }
 }
 
-/// Fails if the member would begin a new log in a generation before one in which it has served.
-pub fn check(config: &Config, credentials: &Credentials) -> Result<()> {
+/// The generation in which the member has served, if it would begin a new log in an earlier one.
+pub fn abandoned(config: &Config, credentials: &Credentials) -> Result<Option<Generation>> {
     let has_log = config.log.dir.read_dir().is_ok_and(|mut files| files.next().is_some());
-    let Some(file) = file(credentials).filter(|_| !has_log) else { return Ok(()) };
-    ensure!(
-        generation::read(&file)? <= credentials.generation(),
+    let Some(file) = file(credentials).filter(|_| !has_log) else { return Ok(None) };
+    Ok(Some(generation::read(&file)?).filter(|served| *served > credentials.generation()))
+}
+
+/// Does nothing but tell each caller of the generation in which the member has `served`. If it merely seemed to be down, an
+/// operator would be advised to vouch for the members that were given up.
+pub async fn refuse(
+    config: &Config,
+    credentials: &Credentials,
+    metrics: &Metrics,
+    served: Generation,
+) -> Result<()> {
+    tracing::error!(
         "this member has been the primary since a forced recovery, and abandoning that would lose its commits. Power off the \
-         members that were given up, put its `log` and `store` back, and start it. Then copy its `generation-*` to your own \
-         folder, and run `synod member force` again"
+         members that were given up, stop this one, put its `log` and `store` back, and start it. Then copy its \
+         `generation-*` to your own folder, and run `synod member force` again"
     );
-    Ok(())
+    credentials.advance_to(served);
+    let mut listener = Listener::<Call>::bind(credentials, &config.log.listen.to_string(), metrics).await?;
+    loop {
+        listener.accept().await;
+    }
 }

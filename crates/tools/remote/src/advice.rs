@@ -89,8 +89,8 @@ fn to_regain_majority(majority: usize, members: &[MemberReport]) -> &'static str
         member.awaited.iter().flatten().any(|awaited| *awaited == member.id || !is_up(awaited))
     };
     if present(members) + waiting >= majority && members.iter().any(waits_in_vain) {
-        "If no disk was restored from a snapshot or a backup, `synod member vouch` lets those that are up go on, \
-         and loses nothing."
+        "If no disk was restored from a snapshot or a backup, and no force was begun on a member that is down, \
+         `synod member vouch` lets those that are up go on, and loses nothing."
     } else if members.iter().any(|member| member.log_error.is_some()) {
         "Bring the others back with their disks. Only if those are lost for good, see `synod member force --help`."
     } else if members.iter().any(|member| member.awaited.is_some()) {

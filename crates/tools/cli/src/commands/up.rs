@@ -134,6 +134,10 @@ pub async fn start(folder: &Folder, processes: &[Process]) -> Result<Vec<Process
         store = until_no_store_runs(folder, &started) => bail!(
             "{store} has stopped; {} ends:\n{}", folder.output_file(store).display(), folder.last_words(store)
         ),
+        log = until_one_has_been_forced(&remote) => bail!(
+            "{log} belongs to a forced recovery of which {folder} has no generation-* file; {} ends:\n{}",
+            folder.output_file(log).display(), folder.last_words(log)
+        ),
         () = until_a_sole_voter_waits(&remote), if folder.members().len() == 1 => bail!(
             "after a reboot, a cluster of one cannot tell whether its disk is old. If it was not restored from a \
              snapshot or a backup, run `synod member vouch --dir {folder}`"
@@ -150,6 +154,17 @@ async fn until_no_store_runs(folder: &Folder, started: &[Process]) -> Process {
         sleep(LOOK_EVERY).await;
     }
     store
+}
+
+/// Gives a log node that is in a later generation than the folder's router.
+async fn until_one_has_been_forced(remote: &Remote) -> Process {
+    loop {
+        sleep(SETTLING).await;
+        let poll = remote.poll(ANSWER_WITHIN).await;
+        if let Some((member, _)) = poll.members().find(|(_, it)| it.client.later_generation().is_some()) {
+            return Process::Log(member);
+        }
+    }
 }
 
 /// Returns once a member waits for nothing but an operator's word.

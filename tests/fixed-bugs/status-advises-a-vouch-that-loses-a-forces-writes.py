@@ -2,7 +2,7 @@
 
 Steps: members 2 and 3 lose power. `synod member force` loses its terminal, and a client pays on member 1. The others come back,
 and the operator follows the manual's steps to abandon the force. Member 1 refuses. The operator does what `synod status` says.
-Expected: no such advice, a refusal of the vouch, or the payment stays.
+Expected: no such advice and a refusal of the vouch, or the payment stays.
 Seen: the old majority goes on without the payment. With `control` the force ends before it has changed anything.
 It is played on request.
 """
@@ -42,17 +42,16 @@ for file in glob.glob(f"{cluster.dir}/generation-*") + glob.glob(f"{cluster.dir}
 for part in ("log", "store"):
     os.rename(f"{cluster.dir}/m1/{part}", f"{WORK}/aside-{part}")
 cluster.must("down")
-cluster.synod("up")
+print(cluster.synod("up"))
 # Each machine starts its own processes.
 for member in (2, 3):
     cluster.start(member, parts=[it for it in ("log", "store") if not cluster.pid(f"m{member}/{it}")])
 advice = wait(lambda: re.search(r".*synod member vouch.*loses nothing.*", cluster.synod("status")), 15)
-if advice:
-    print(advice[0], said := cluster.synod("member", "vouch"), sep="\n")
-    if "--fenced" in said:
-        print(cluster.synod("member", "vouch", "--fenced", 1))
+print(said := cluster.synod("member", "vouch"))
+if "--fenced" in said:
+    print(cluster.synod("member", "vouch", "--fenced", 1))
 rows = wait(lambda: cluster.sql("SELECT id FROM paid", member=2), 20)
 verdict(
-    is_paid and rows and (2,) not in rows,
+    is_paid and (advice or rows) and (2,) not in (rows or ()),
     f"payment 2 acknowledged: {bool(is_paid)}; a vouch advised: {bool(advice)}; the cluster then has {rows}",
 )
