@@ -1,4 +1,4 @@
-# Partly open: the way back reopens a server whose replication had failed
+# The way back reopened a server whose replication had failed
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,12 +6,11 @@
 
 **Cause.** The script ended replication without a look at it.
 
-**Fix.** It first waits until the relay log is applied, and fails if only one of replication's two threads runs. SQL cannot read `SHOW SLAVE STATUS`, so it goes by the process list.
-Starting replication again, to see whether it fails, would not do: with GTIDs a start after a full stop discards the relay log.
+**Fix.** It first waits until the relay log is applied, and fails if only one of replication's two threads runs. SQL cannot read `SHOW SLAVE STATUS`, so it goes by the process list. That missed a failure before a `STOP SLAVE`.
+So if no thread runs, it compares the places in `master.info` and `relay-log.info`, and refuses if they differ or cannot be read. It also refuses while replication has not reached the cluster since its start, since a start discards the relay log and the error.
 
-**Cost.** None for a server that has caught up. The script runs after the cluster has stopped, so it cannot know of commits that the server never received. Letting it catch up is still the operator's step.
+**Tried.** `LOAD_FILE` gives `NULL` for those files, but `LOAD DATA` reads them. The replication tables of `performance_schema` were empty. Starting replication again, to see whether it fails, would discard what may be the last copy of the payments.
 
-**Still open.** After `STOP SLAVE` both threads are gone, and the check passes. The replication tables of `performance_schema` were empty there, and `LOAD_FILE` of `master.info` gave `NULL`.
-Left to try: have the script demand the cluster's last position, which is a new step for the operator.
+**Cost.** None for a server that has caught up and whose replication still runs. The script runs after the cluster has stopped, so it cannot know of commits that the server never received, or has discarded at a start before a further `STOP SLAVE`. Letting it catch up is still the operator's step. A script that an earlier release wrote stays as it is.
 
-**Tests.** `tests/fixed-bugs/way-back-passes-a-failed-replication.py`, and the script of this name in tests/known-bugs.
+**Tests.** `tests/fixed-bugs/way-back-passes-a-failed-replication.py`, and the script of this name beside it.

@@ -29,7 +29,13 @@ def has_come_to_rest():
 
 wait_for("the old server to get the payment", has_come_to_rest)
 cluster.must("down")
-status, said = old.return_to(cluster, stops_first="stopped" in sys.argv)
+if "started" in sys.argv:
+    must(old.login("mover"), "STOP SLAVE", "START SLAVE")
+if "unreadable" in sys.argv:
+    must(old.login("mover"), "STOP SLAVE")
+    os.remove(must(old.login("mover"), "SELECT @@datadir")[0][0] + "master.info")
+status, said = old.return_to(cluster, stops_first="stopped" in sys.argv and "started" not in sys.argv)
+need(not (CONTROL and status and "started" not in sys.argv and "unreadable" not in sys.argv), said)
 balance = old.ask("SELECT balance FROM account WHERE id = 1")
 verdict(
     balance == ((100,),),

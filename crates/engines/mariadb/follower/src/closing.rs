@@ -12,7 +12,7 @@ use synod_mariadb_audit::{Client, Session, one_row, texts};
 use crate::accounts::{self, Closer, FLUSH};
 use crate::mark::LOCK;
 use crate::programs::{DISABLE_EVENTS, WAITING_EVENTS, enable_events};
-use crate::{Error, Place, SETTINGS};
+use crate::{Error, Place, SETTINGS, caught_up};
 
 /// What every session needs that closes or reopens the server.
 const SESSION: &str = "SET NAMES utf8mb4, sql_log_bin = 0, tx_read_only = 0";
@@ -128,19 +128,6 @@ fn end_noted_sessions(condition: &str) -> String {
     )
 }
 
-/// A statement that lets replication apply what it has received, and fails if one of its two threads has stopped without the other.
-fn finish_replication() -> String {
-    let threads = "FROM information_schema.processlist WHERE user = 'system user'";
-    let has_failed =
-        format!("(SELECT IFNULL(SUM(command = 'Slave_IO') <> SUM(command = 'Slave_SQL'), 0) {threads})");
-    format!(
-        "BEGIN NOT ATOMIC WHILE NOT {has_failed} AND EXISTS (SELECT 1 {threads} AND command IN ('Slave_SQL', 'Slave_worker')
-    AND NOT (IFNULL(state, '') RLIKE '^(Slave has read all relay log|Waiting for work from SQL thread)')) DO DO SLEEP(0.05); END WHILE;
-    IF {has_failed} THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT =
-    'replication has failed, so this server may lack commits of the cluster. Mend it, or accept that with STOP ALL SLAVES'; END IF; END"
-    )
-}
-
 /// The end of the server's binlog.
 pub fn end_of_binlog(old: &mut Client) -> Result<Place, Error> {
     let [file, offset] = one_row(old, "SHOW MASTER STATUS")?;
@@ -176,7 +163,7 @@ impl Closing {
         let settings = format!("SET @was_closed = @@GLOBAL.tx_read_only;\n{settings};\n{NOTE_NEWEST}");
         let end_stale = end_noted_sessions("@was_closed");
         // In quotes, a client does not split a compound statement.
-        let [finish, leave, end_stale, enable] = [finish_replication(), leave, end_stale, enable_events()]
+        let [finish, leave, end_stale, enable] = [caught_up::demand(), leave, end_stale, enable_events()]
             .map(|it| format!("EXECUTE IMMEDIATE \"{it}\""));
         let undoing = [
             vec![SETTINGS.into(), SESSION.into(), finish, leave, settings],

@@ -334,6 +334,8 @@ fn reopen(ends: &Ends, follower: &mut Follower, script: &Path, closing: &str) ->
     if is_sealed(&mut old)? {
         follower.persist(OUTAGE, |it| Mark::read(it.primary()?))?;
     }
+    // The cluster has never been open, so it has no commits of its own.
+    old.query(crate::caught_up::WAIVE)?;
     old.query(fs::read_to_string(script)?.trim_end())?;
     Ok(fs::remove_file(script)?)
 }

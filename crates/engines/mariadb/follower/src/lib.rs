@@ -14,6 +14,7 @@
 
 mod accounts;
 mod batch;
+mod caught_up;
 mod closing;
 mod cut_over;
 mod error;
