@@ -75,6 +75,7 @@ pub fn check(catalog: Catalog, thread: &Thread, occasion: Occasion) -> Result<()
         Occasion::Starting(names) => partitions::check(catalog, thread, names),
         Occasion::Defining(table) => {
             table_rules::check(catalog, table)?;
+            partitions::check_columns(catalog, thread, table)?;
             table_rules::check_time_zone(thread, table)?;
             table_rules::check_lists(thread, table)
         }

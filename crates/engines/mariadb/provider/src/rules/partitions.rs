@@ -1,16 +1,17 @@
-//! Refuses to give a `LIST` partition values whose rows may be in the `DEFAULT` one.
+//! Refuses a change after which rows may belong in another partition than they are in.
 //!
 //! The server would leave them there. Searches then miss them, and so does a replica that is to change one.
 
-use synod_mariadb_server::{Definition, tokens};
-use wsrep::Thread;
+use synod_mariadb_server::{Definition, Indexes, tokens};
+use wsrep::{NewTable, Thread};
 
 use crate::catalog::{Catalog, quoted};
 use crate::client_error::ClientError;
 use crate::rules::expressions::is_listed;
 use crate::rules::{definitions, table_rules};
 
-/// Judges the logged change of the tables with these `names`, once all before it has been committed.
+/// Judges the logged change of the tables with these `names`, once all before it has been committed. It must give no `LIST`
+/// partition values whose rows may be in the `DEFAULT` one.
 pub fn check(catalog: Catalog, thread: &Thread, names: &[Vec<&[u8]>]) -> Result<(), ClientError> {
     if !thread.is_altering_table() {
         return Ok(());
@@ -44,6 +45,67 @@ fn may_strand_rows(catalog: Catalog, table: [&[u8]; 2], sorted: &[String]) -> bo
         let source = format!("{name} PARTITION ({})", String::from_utf8_lossy(it[1]));
         table_rules::may_give_rows(catalog, &source, definition.versioning.is_some(), table_rules::EMPTY_WAIT)
     })
+}
+
+/// Only a copy sorts the rows anew. Any other change must leave each column that chooses the partition as it is.
+pub fn check_columns(catalog: Catalog, thread: &Thread, table: &NewTable) -> Result<(), ClientError> {
+    let may_strand_rows = || {
+        keeps_places(thread, table) == Some(false)
+            && table_rules::has_rows(catalog, table, table_rules::EMPTY_WAIT)
+    };
+    if !table.is_made_anew && definitions::if_all_are_read(may_strand_rows)? {
+        return Err(ClientError::unrepeatable(
+            "this changes a partitioning column, and rows would stay where no search finds them; say ALGORITHM = COPY",
+        ));
+    }
+    Ok(())
+}
+
+/// Whether each row still belongs where it is. Gives `None` unless this changes a table that has partitions.
+fn keeps_places(thread: &Thread, table: &NewTable) -> Option<bool> {
+    let definition = Definition::parse(&table.definition).filter(|it| !it.partitioning.is_empty())?;
+    let old = Indexes::parse(&definitions::read(table.original.as_ref()?.with_extension("frm"))?)?;
+    let new = Indexes::parse(&table.definition)?;
+    let names = Vec::from_iter(new.names());
+    let named_in = |words: &[&[u8]]| {
+        let words = Vec::from_iter(words.iter().map(|it| bare(it)));
+        // A doubled quote divides a name into two tokens.
+        let is_named = |name: &str| words.iter().any(|it| it == name || name.split('`').next() == Some(it));
+        Vec::from_iter((0..names.len()).filter(|&place| is_named(names[place])))
+    };
+    let head = Vec::from_iter(tokens(&definition.partitioning).skip(1).take_while(|it| *it != b"PARTITION"));
+    let named = named_in(&head);
+    let mut choosing = named.clone();
+    // `KEY ()` stands for the primary key.
+    if head.windows(2).any(|it| it == [b"(", b")"]) {
+        choosing.extend(new.unique_keys().next().into_iter().flatten());
+    }
+    for _ in &definition.virtual_columns {
+        for (place, expression) in &definition.virtual_columns {
+            if choosing.contains(place) {
+                let mut sources = named_in(&Vec::from_iter(tokens(expression)));
+                sources.retain(|it| !choosing.contains(it));
+                choosing.extend(sources);
+            }
+        }
+    }
+    Some(choosing.into_iter().all(|place| {
+        // A hidden column has no entry.
+        let Some((former, change)) = table.former_names.get(place).zip(table.columns.get(place)) else {
+            return true;
+        };
+        let former = former.to_lowercase();
+        let may_fill_nulls = change.loses_nulls && !is_strict(thread, table);
+        (former == names[place] || !named.contains(&place))
+            && new.are_like(&[names[place].into()], &old, &[former])
+            && !may_fill_nulls
+    }))
+}
+
+/// Whether a `NULL` in a column that becomes `NOT NULL` fails the change.
+fn is_strict(thread: &Thread, table: &NewTable) -> bool {
+    (thread.has_sql_mode(b"STRICT_TRANS_TABLES") || thread.has_sql_mode(b"STRICT_ALL_TABLES"))
+        && !tokens(&table.statement).any(|it| is_listed("ignore", it))
 }
 
 fn bare(name: &[u8]) -> String {

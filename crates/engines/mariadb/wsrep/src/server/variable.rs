@@ -107,7 +107,7 @@ impl Thread {
     }
 
     /// Whether the session's `sql_mode` has this word.
-    pub(crate) fn has_sql_mode(&self, word: &[u8]) -> bool {
+    pub fn has_sql_mode(&self, word: &[u8]) -> bool {
         Variable::SQL_MODE.read(self, SESSION).split(|&byte| byte == b',').any(|it| it == word)
     }
 

@@ -4,7 +4,6 @@ Searches then miss rows, with no error.
 There is no fault, and every setting is the default.
 
 Expected: the change is refused or moves the rows, and the members go on. The control says `ALGORITHM = COPY`.
-It is played on request.
 """
 
 from lib import CONTROL, attack

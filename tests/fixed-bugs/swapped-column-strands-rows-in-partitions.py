@@ -4,7 +4,6 @@ A migration fills a new column, and swaps it in by one `ALTER TABLE`, which is i
 finds them by a scan commits on the primary, and the replicas cannot follow it. There is no fault.
 
 Expected: the change is refused or moves the rows, and the members go on. The control says `ALGORITHM = COPY`.
-It is played on request.
 """
 
 from lib import CONTROL, attack
