@@ -12,6 +12,6 @@
 
 **Cost.** It reads the log after the record twice.
 
-**Still open.** `tests/known-bugs/void-of-a-new-partition-takes-other-payments.py` shows the first of these. They were read from the command's output alone. It takes too much after a void `ADD PARTITION`, a void `CREATE` whose table or database is then dropped and made anew, and a void `DROP TABLE IF EXISTS` that names a missing table. It misses rows across an `EXCHANGE PARTITION`, views, `CREATE TABLE IF NOT EXISTS`, and dependents by a unique or foreign key.
+**Still open.** These were read from the command's output alone. It takes too much after a void `CREATE` whose table or database is then dropped and made anew, and a void `DROP TABLE IF EXISTS` that names a missing table. It misses rows across an `EXCHANGE PARTITION`, views, `CREATE TABLE IF NOT EXISTS`, and dependents by a unique or foreign key.
 
 **Test.** The script of this name in `tests/fixed-bugs`.

@@ -230,6 +230,8 @@ pub enum Effect {
     Refers(String, Vec<String>),
     /// It changes the table's columns or partitions. The words, in lower case, include each column that it names for that.
     Alters(String, Vec<String>),
+    /// It keeps the table's rows, and may divide them among other partitions.
+    Divides(String),
     /// It removes all of the table's rows.
     Empties(String),
     /// It creates the table, or exchanges its rows for others.
@@ -243,13 +245,14 @@ pub enum Effect {
 impl Effect {
     /// Names the tables as a server does that ignores their case.
     pub fn fold_case(&mut self) {
-        use Effect::{Alters, Drops, Empties, Refers, Renames, Replaces, Uses};
+        use Effect::{Alters, Divides, Drops, Empties, Refers, Renames, Replaces, Uses};
         if let Renames(_, to) = self {
             *to = to.to_lowercase();
         }
         let (Uses(it)
         | Refers(it, _)
         | Alters(it, _)
+        | Divides(it)
         | Empties(it)
         | Replaces(it)
         | Drops(it)

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use serde_json::Value as Json;
 
-use crate::engines::Effect::{self, Alters, Drops, Empties, Refers, Renames, Replaces, Uses};
+use crate::engines::Effect::{self, Alters, Divides, Drops, Empties, Refers, Renames, Replaces, Uses};
 
 /// Tables are named as an [`Effect`] names them.
 #[derive(Default)]
@@ -12,6 +12,8 @@ pub struct Undone {
     rows: HashMap<String, Rows>,
     /// The tables that have other columns, each with words among which those are.
     altered: HashMap<String, HashSet<String>>,
+    /// The tables that have other partitions. A row means the same in any, and one that fits none stops the members.
+    divided: HashSet<String>,
     /// The tables that have rows which later transactions did not find.
     emptied: HashSet<String>,
     /// The names that stand for other tables, or for none.
@@ -30,6 +32,7 @@ impl Undone {
         let tables = || self.replaced.iter().chain(&self.emptied).chain(self.altered.keys());
         let is_replaced = |name: &str| self.replaced.iter().any(|it| overlap(it, name));
         let differs = |name: &str| tables().any(|it| overlap(it, name));
+        let is_divided = |name: &str| self.divided.iter().any(|it| overlap(it, name));
         let has_column = |name: &str, column| {
             self.altered.iter().any(|(it, words)| overlap(it, name) && words.contains(column))
         };
@@ -38,7 +41,11 @@ impl Undone {
             tables().any(|it| overlap(it, table))
                 || self.rows.get(table).is_some_and(|it| it.are_under(change))
         }) || effects.iter().any(|effect| match effect {
-            Uses(name) | Alters(name, _) | Replaces(name) => differs(name),
+            Uses(name) => differs(name),
+            Alters(name, words) => {
+                differs(name) || (is_divided(name) && words.iter().any(|it| it == "partition"))
+            }
+            Divides(name) | Replaces(name) => differs(name) || is_divided(name),
             Refers(name, columns) => is_replaced(name) || columns.iter().any(|it| has_column(name, it)),
             Renames(from, to) => differs(from) || differs(to),
             Drops(name) | Empties(name) => is_replaced(name),
@@ -55,6 +62,7 @@ impl Undone {
             match effect {
                 Uses(_) | Refers(..) => {}
                 Alters(name, words) => self.altered.entry(name).or_default().extend(words),
+                Divides(name) => self.divided.extend([name]),
                 Empties(name) => self.emptied.extend([name]),
                 Replaces(name) | Drops(name) => self.replaced.extend([name]),
                 Renames(from, to) => self.replaced.extend([from, to]),
@@ -66,7 +74,7 @@ impl Undone {
     pub fn follow(&mut self, effects: Vec<Effect>) {
         for effect in effects {
             match effect {
-                Refers(..) => {}
+                Refers(..) | Divides(_) => {}
                 Uses(name) => _ = self.rows.entry(name).and_modify(|rows| rows.alter(&[])),
                 Alters(name, words) => _ = self.rows.entry(name).and_modify(|rows| rows.alter(&words)),
                 Empties(name) => {
@@ -77,8 +85,12 @@ impl Undone {
                     self.rows.retain(|table, _| !covers(&name, table));
                     self.altered.retain(|table, _| !covers(&name, table));
                     self.emptied.retain(|table| !covers(&name, table));
+                    self.divided.retain(|table| !covers(&name, table));
                 }
                 Renames(from, to) => {
+                    if self.divided.remove(&from) {
+                        self.divided.insert(to.clone());
+                    }
                     let rows = self.rows.remove(&from);
                     self.rows.extend(rows.map(|rows| (to, rows)));
                 }

@@ -4,7 +4,7 @@ use serde_json::Value as Json;
 use synod_mariadb_record::Record;
 use synod_mariadb_server::{Changes, tokens};
 
-use crate::engines::Effect::{self, Alters, Drops, Empties, Refers, Renames, Replaces, Uses};
+use crate::engines::Effect::{self, Alters, Divides, Drops, Empties, Refers, Renames, Replaces, Uses};
 
 /// What `ALTER TABLE` can add, drop or rename without changing what a row means.
 const KEYS: &str = "check constraint foreign fulltext index key primary spatial unique";
@@ -13,6 +13,8 @@ const OPTIONS: &str = "algorithm alter auto_increment avg_row_length char charac
     default delay_key_write disable enable encrypted encryption_key_id engine force key_block_size lock max_rows min_rows \
     pack_keys page_checksum page_compressed page_compression_level row_format stats_auto_recalc stats_persistent \
     stats_sample_pages table_checksum transactional";
+/// What it can do to a partition without removing a row.
+const DIVISIONS: &str = "add coalesce reorganize";
 /// The first of these in a `CREATE`, an `ALTER` or a `DROP` says what it is about.
 const OBJECTS: &str = "database event function index package procedure role schema sequence server table tables \
     temporary trigger user view";
@@ -104,6 +106,11 @@ impl Reader<'_> {
         }
         let mut effects = vec![Uses(table.clone())];
         while !self.rest.is_empty() {
+            let next = Reader { rest: &self.rest[1..], ..*self };
+            if self.is_at("partition remove") || (self.is_at(DIVISIONS) && next.is_at("partition")) {
+                effects.push(Divides(table));
+                break;
+            }
             let renames = self.take("rename");
             let mut keeps_rows =
                 if renames || self.take("add drop") { self.take(KEYS) } else { self.take(OPTIONS) };
@@ -215,6 +222,10 @@ mod tests {
                 "ALTER TABLE t EXCHANGE PARTITION p WITH TABLE u",
                 "Uses(d.t) Replaces(d.u) Replaces(d.t) Alters(d.t, [exchange, partition, p])",
             ),
+            ("ALTER TABLE t ADD PARTITION (PARTITION b VALUES IN (1, 2))", "Uses(d.t) Divides(d.t)"),
+            ("ALTER TABLE t REORGANIZE PARTITION a, b INTO (PARTITION c DEFAULT)", "Uses(d.t) Divides(d.t)"),
+            ("ALTER TABLE t DROP PARTITION a", "Uses(d.t) Alters(d.t, [partition, a])"),
+            ("ALTER TABLE t ADD partitioning INT", "Uses(d.t) Alters(d.t, [partitioning, int])"),
             ("SET STATEMENT lock_wait_timeout = 1 FOR /* u */ TRUNCATE \"t\"", "Empties(d.t)"),
             ("RENAME TABLE a NOWAIT TO b, e.c TO a", "Renames(d.a, d.b) Renames(e.c, d.a)"),
             ("CREATE OR REPLACE TABLE t (LIKE u)", "Replaces(d.t) Uses(d.u)"),

@@ -1,0 +1,13 @@
+# The void of a new partition took other payments
+
+**Found by** an independent test of the fixes to `dispute void`.
+
+**Problem.** The void of an `ADD PARTITION` took every later transaction on that table.
+
+**Cause.** The command took it for a change of columns.
+
+**Fix.** Adding, reorganizing, coalescing or removing partitions keeps what each row means, so only later statements about that table's partitions depend on it.
+
+**Cost.** A logged row does not name its partition. So one that fits no remaining partition stops the members, and needs a void of its own.
+
+**Tests.** The script of this name in `tests/fixed-bugs`. As a known bug it voided the position before the `ALTER`, which is the result of the table's `CREATE`. It now voids the `ALTER`, and fails without the fix all the same.
