@@ -225,11 +225,16 @@ async fn a_restore_lacks_a_right_that_was_also_revoked_from_a_newer_user() {
 async fn no_statement_about_accounts_is_run_while_the_users_cannot_be_read() {
     let cluster = mariadb(1).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
-    as_owner(&cluster, 1, "CREATE USER keeper IDENTIFIED BY 'first'; GRANT ALL ON *.* TO keeper").await.ok();
-    let mut keeper = log_in(&cluster, 1, "keeper", "first").await.unwrap();
-    keeper.query("SET wsrep_on = OFF; LOCK TABLES mysql.synod_users WRITE").await.unwrap();
-    as_owner(&cluster, 1, "CREATE USER clerk").await.fails(1, "the tables of accounts are locked");
-    keeper.query("UNLOCK TABLES").await.unwrap();
+    let mut latch = cluster.connect(1).await;
+    latch.query("DO GET_LOCK('unlock', 0)").await.unwrap();
+    let keep = "SET wsrep_on = OFF; LOCK TABLES mysql.synod_users WRITE; DO GET_LOCK('locked', 0), GET_LOCK('unlock', 999); UNLOCK TABLES";
+    let scene = async {
+        let is_locked = "SELECT IS_USED_LOCK('locked') IS NOT NULL";
+        wait_until("the lock", async || as_owner(&cluster, 1, is_locked).await.ok().trim() == "1").await;
+        as_owner(&cluster, 1, "CREATE USER clerk").await.fails(1, "the tables of accounts are locked");
+        latch.query("DO RELEASE_LOCK('unlock')").await.unwrap();
+    };
+    tokio::join!(as_owner(&cluster, 1, keep), scene).0.ok();
     as_owner(&cluster, 1, "CREATE USER clerk").await.ok();
 }
 

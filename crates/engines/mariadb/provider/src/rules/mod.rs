@@ -61,7 +61,11 @@ pub enum Occasion<'a> {
 
 pub fn check(catalog: Catalog, thread: &Thread, occasion: Occasion) -> Result<(), ClientError> {
     match occasion {
-        Occasion::Beginning => portions::check(thread).and_then(|()| replacements::check_temporary(thread)),
+        Occasion::Beginning => {
+            portions::check(thread)?;
+            replacements::check_temporary(thread)?;
+            unlogged::check_under_locks(thread)
+        }
         Occasion::OpeningCursor => portions::check_cursor(thread),
         Occasion::Naming(names) => databases::check(thread, names),
         Occasion::Rebuilding(tables) => foreign_keys::check_rebuild(catalog, thread, tables),

@@ -1,9 +1,11 @@
-//! Stops the statements that would change the schema on this member alone, since the server does not offer them to the log.
+//! Stops the statements that would change the schema or the accounts on this member alone, since the server does not offer them to the log.
 //!
 //! The server offers `CREATE TABLE ... SELECT` only as rows, after it has made the table. It also goes on with a
 //! `CREATE OR REPLACE` that it has refused for its engine. Neither is looked for: no table is made or dropped outside
 //! a logged change, whatever the statement is. But a crash would finish a drop that is stopped only at the last moment, so
 //! those two are also stopped before they open a table.
+
+use std::path::Path;
 
 use synod_mariadb_server::{Marker, tokens};
 use synod_runtime::Fault;
@@ -18,6 +20,12 @@ use crate::session::{self, Local, answers};
 
 /// The server's errors for an engine that it does not know, and for one that it does not replicate.
 const WRONG_ENGINE: [u32; 2] = [1286, 4165];
+
+/// The tables of `mysql` that each member fills by itself, also in the midst of a client's statement.
+const OF_EACH_MEMBER: &str = "column_stats general_log gtid_slave_pos index_stats slow_log table_stats";
+
+const WRITES_MYSQL: &str =
+    "it might write a table of mysql on one member; use a statement such as DROP USER or GRANT";
 
 /// Whether the thread's statement works on tables, and the other members know nothing of it.
 fn is_changing_tables(thread: &Thread) -> bool {
@@ -132,6 +140,49 @@ pub fn before_table(thread: &Thread) {
             ClientError::unrepeatable("it would change the routine on one member; use CREATE OR REPLACE"),
         );
     }
+}
+
+/// The thread has locked a table for writing. The rows of Aria's and MyISAM's tables in `mysql` are in no write set, so only
+/// the statements that every member runs may write those.
+pub fn before_writing(thread: &Thread, [database, table]: [&[u8]; 2]) {
+    // A `SET` and a `CREATE TEMPORARY TABLE` can call stored functions.
+    let is_of_loggable_kind =
+        || thread.subject().is_some() && !thread.is_setting() && !thread.is_creating_table();
+    let has_file = |ending| Path::new(&format!("mysql/{}.{ending}", table.escape_ascii())).exists();
+    let is_unlogged = database == b"mysql"
+        && (thread.is_remote() || thread.is_event())
+        && !thread.is_changing_schema()
+        && !is_of_loggable_kind()
+        && !is_listed(OF_EACH_MEMBER, table)
+        && ["MAI", "MYI"].into_iter().any(has_file);
+    // The later statements of a request could not be checked.
+    let only_locks = thread.is_locking_tables() && !session::with(thread, |local| local.may_have_more());
+    if only_locks {
+        session::with(thread, |local| {
+            local.locked_mysql_in.take_if(|it| *it != thread.statement());
+            if is_unlogged {
+                local.locked_mysql_in = Some(thread.statement());
+            }
+        });
+    } else if is_unlogged {
+        stop(thread, ClientError::unrepeatable(WRITES_MYSQL));
+    }
+}
+
+/// Under `LOCK TABLES` nothing tells which table a statement writes. So none may write while one of those is locked.
+pub fn check_under_locks(thread: &Thread) -> Result<(), ClientError> {
+    let has_locked = session::with(thread, |local| {
+        local.locked_mysql_in.take_if(|_| !thread.has_locked_tables());
+        local.locked_mysql_in.is_some()
+    });
+    let may_write = |text: &[u8]| {
+        text.split(|it| !it.is_ascii_alphabetic())
+            .any(|it| is_listed("delete insert load replace update", it))
+    };
+    if has_locked && thread.with_query(may_write) {
+        return Err(ClientError::unrepeatable(WRITES_MYSQL));
+    }
+    Ok(())
 }
 
 /// Before it logs an `ALTER TABLE` or a `TRUNCATE`, the server opens the table to list its foreign keys. If that times

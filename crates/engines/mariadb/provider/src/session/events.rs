@@ -30,7 +30,10 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
     match event {
         Event::Connected => connect(provider, thread),
         Event::Began => begin_statement(provider, thread),
-        Event::UsingTable { is_servers, is_system, is_for_writing } => {
+        Event::UsingTable { is_servers, is_system, is_for_writing, names } => {
+            if is_for_writing {
+                unlogged::before_writing(thread, names);
+            }
             if is_for_writing && !is_servers {
                 with(thread, |local| local.id.lock_for_writing());
             }

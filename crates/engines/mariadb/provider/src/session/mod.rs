@@ -56,6 +56,8 @@ pub struct Local {
     pub program: Program,
     /// The member's [count](crate::schema::Schema::trigger_moves) when the current statement began.
     pub trigger_moves: u64,
+    /// The `LOCK TABLES` by which it may write a table of `mysql` whose rows are not logged.
+    pub locked_mysql_in: Option<u64>,
     /// Whether it has ever run `HANDLER ... OPEN` or `BACKUP LOCK`. The server does not say when those end.
     has_pinned_table: bool,
     /// Whether its open transaction has made a temporary table. `CREATE ... SELECT` ends what wsrep takes for the
@@ -155,6 +157,7 @@ impl Local {
             has_had_role: false,
             program: Program::default(),
             trigger_moves: 0,
+            locked_mysql_in: None,
             has_pinned_table: false,
             has_copied_table: false,
             is_owed_abort: false,
@@ -175,6 +178,11 @@ impl Local {
             gate: Gate::default(),
             request,
         }
+    }
+
+    /// Whether the request may have further statements, whose beginnings go unseen.
+    pub fn may_have_more(&self) -> bool {
+        self.request.may_have_many
     }
 
     pub fn note_commit(&mut self, tip: Tip) {

@@ -132,6 +132,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                     is_servers: matches!(names().0, b"mysql" | b"performance_schema"),
                     is_system: crate::server::waits::is_system_table(names()),
                     is_for_writing: table_event().is_read_only == 0,
+                    names: names().into(),
                 }
             }
             (TABLE, CREATE) if definition::is_rehearsing() => return thread.interrupt(),

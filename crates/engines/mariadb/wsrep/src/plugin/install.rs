@@ -9,7 +9,7 @@ use crate::innodb::{commits, generated, handler, retry, snapshot, xa};
 use crate::schema::{
     creations, definition, parsing, programs, sequence_defaults, table_cache, temporary, uncached,
 };
-use crate::session::{cleared, interruptions, logins, returning};
+use crate::session::{cleared, interruptions, logins, returning, switch};
 use crate::sys::engines::{self, Engines};
 use crate::sys::symbols;
 use crate::workarounds::{
@@ -81,6 +81,7 @@ pub(crate) unsafe fn after_engines() -> Result<(), String> {
 
         // These replace other function pointers.
         unread::install()?;
+        switch::install()?;
         logins::install()
     }
 }

@@ -99,6 +99,8 @@ pub enum Event<'a> {
         is_system: bool,
         /// The statement, or one of its triggers or functions, may change the table or lock its rows for that.
         is_for_writing: bool,
+        /// The table's database and name.
+        names: [&'a [u8]; 2],
     },
     /// The statement has created a table that is not temporary.
     CreatedTable,

@@ -532,7 +532,7 @@ impl Thread {
     }
 
     /// Whether the server is running a `LOCK TABLES` at this moment.
-    pub(crate) fn is_locking_tables(&self) -> bool {
+    pub fn is_locking_tables(&self) -> bool {
         ask!(self, thd_in_lock_tables) != 0
     }
 

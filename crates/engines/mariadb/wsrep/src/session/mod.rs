@@ -9,3 +9,4 @@ pub(crate) mod locking_reads;
 pub(crate) mod logins;
 pub(crate) mod returning;
 pub(crate) mod status;
+pub(crate) mod switch;

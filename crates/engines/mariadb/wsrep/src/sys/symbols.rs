@@ -75,6 +75,7 @@ symbols! {
     wsrep_thd_transaction_id: unsafe extern "C" fn(Opaque) -> u64,
     must_sync_wait = "_Z20wsrep_must_sync_waitP3THDj": unsafe extern "C" fn(Opaque, c_uint) -> bool,
     wsrep_on: unsafe extern "C" fn(Opaque) -> c_char,
+    after_switch = "_Z15wsrep_on_updateP7sys_varP3THD13enum_var_type": unsafe extern "C" fn(Opaque, Opaque, c_int) -> bool,
     wsrep_thd_is_local_toi: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_is_applying: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_is_local: unsafe extern "C" fn(Opaque) -> c_char,
