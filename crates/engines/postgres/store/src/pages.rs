@@ -162,7 +162,7 @@ fn numbers(session: &mut Client, sql: &str) -> Result<Vec<[u64; 3]>, Error> {
 
 impl Snapshot for Pages {
     fn tables(&self) -> io::Result<TableList> {
-        Ok(TableList { digest: 0, tables: vec![("*".into(), "*".into())] })
+        Ok(TableList { tables: vec![("*".into(), "*".into())], ..TableList::default() })
     }
 
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {

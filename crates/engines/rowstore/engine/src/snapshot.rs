@@ -33,7 +33,7 @@ impl Snapshot for RowSnapshot {
         let mut tables: Vec<_> =
             catalog.all_tables().map(|table| (table.database.clone(), table.name.clone())).collect();
         tables.sort();
-        Ok(TableList { digest: catalog.digest(), tables })
+        Ok(TableList { digest: catalog.digest(), tables, ..TableList::default() })
     }
 
     /// A table is never altered, and one that is created again has a new ID.

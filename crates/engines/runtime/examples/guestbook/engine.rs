@@ -260,7 +260,7 @@ impl Lines {
 
 impl Snapshot for Lines {
     fn tables(&self) -> io::Result<TableList> {
-        Ok(TableList { digest: 0, tables: vec![("guestbook".into(), "lines".into())] })
+        Ok(TableList { tables: vec![("guestbook".into(), "lines".into())], ..TableList::default() })
     }
 
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {

@@ -89,6 +89,8 @@ pub async fn verify(
     let mut participants = connect(credentials, stores).await?;
     let position = participants.take_snapshots().await?;
     let mut comparison = Comparison { position, members: participants.members(), rows: 0, difference: None };
+    // It is told only if the rows are the same.
+    comparison.difference = participants.compare_settings().await?;
     let mut budget = Budget::default();
     let tables = match participants.compare_table_lists().await? {
         Ok(tables) => tables,

@@ -46,12 +46,15 @@ pub trait Snapshot: Clone + Send + Sync + 'static {
 }
 
 /// The tables of a snapshot.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableList {
     /// A hash of all their definitions.
     pub digest: u64,
     /// The database and the name of each, sorted.
     pub tables: Vec<(String, String)>,
+    /// The store's own settings that bear on what its rows mean, by name. A store of 97bbc832 names none.
+    #[serde(default, with = "Added::<2417>")]
+    pub settings: BTreeMap<String, String>,
 }
 
 /// Consecutive rows of one table.

@@ -100,11 +100,25 @@ impl Participants {
     /// The tables, if all stores have the same.
     pub async fn compare_table_lists(&mut self) -> Result<Result<Vec<(String, String)>, Found>, VerifyError> {
         let mut lists: Vec<TableList> = self.ask(&Request::TableList).await?;
+        // No rebuild would change those.
+        lists.iter_mut().for_each(|list| list.settings.clear());
         let groups = self.groups(&lists);
         if groups.len() > 1 {
             return Ok(Err(Found { difference: self.describe_schema(&lists), groups, local_key: None }));
         }
         Ok(Ok(lists.swap_remove(0).tables))
+    }
+
+    /// The first setting that is not the same on all stores which name it.
+    pub async fn compare_settings(&mut self) -> Result<Option<Difference>, VerifyError> {
+        let lists: Vec<TableList> = self.ask(&Request::TableList).await?;
+        Ok(lists.iter().flat_map(|list| &list.settings).find_map(|(name, value)| {
+            let members = self.members().into_iter().zip(&lists);
+            let versions =
+                Vec::from_iter(members.filter_map(|(id, list)| Some((id, list.settings.get(name)?.clone()))));
+            let differs = versions.iter().any(|(_, other)| other != value);
+            differs.then(|| Difference { subject: format!("the setting {name}"), versions })
+        }))
     }
 
     /// Moves `cursor` over the rows that all stores have alike. It reads at least one range, whatever the budget, and

@@ -35,6 +35,18 @@ const SETTINGS: &str = "SET NAMES utf8mb4, time_zone = '+00:00', sql_mode = '', 
     sql_select_limit = DEFAULT, sql_big_selects = ON, max_statement_time = 30, max_sort_length = 65536,
     sort_buffer_size = 8388608, tx_isolation = 'REPEATABLE-READ'";
 
+/// The global variables that bear on the value of a virtual column, or on the result of a schema change.
+const MEANINGS: [&str; 8] = [
+    "default_regex_flags",
+    "default_week_format",
+    "div_precision_increment",
+    "lc_time_names",
+    "lower_case_table_names",
+    "old_mode",
+    "sql_mode",
+    "time_zone",
+];
+
 /// Gives each table's database, its name, and a hash of the IDs that InnoDB has for it or its partitions. An ID goes with the
 /// rows through a rename or an exchange, and a rebuild draws a new one. A name such as `aux` is stored with `@@@` after it.
 const TABLE_IDS: &str = "SELECT CONVERT(CONVERT(MIN(folder) USING filename) USING utf8mb4),
@@ -187,7 +199,12 @@ impl Rows {
 
 impl Snapshot for Rows {
     fn tables(&self) -> io::Result<TableList> {
-        self.ask(|reader| Ok(TableList { digest: 0, tables: reader.tables_with_rows()? }))
+        self.ask(|reader| {
+            let globals = MEANINGS.map(|name| format!("@@GLOBAL.{name}")).join(", ");
+            let values = texts::<{ MEANINGS.len() }>(&mut reader.sql, &format!("SELECT {globals}"))?.concat();
+            let settings = MEANINGS.map(String::from).into_iter().zip(values).collect();
+            Ok(TableList { digest: 0, tables: reader.tables_with_rows()?, settings })
+        })
     }
 
     fn definitions(&self) -> io::Result<Definitions> {
