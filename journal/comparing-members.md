@@ -29,7 +29,7 @@ It takes a checkpoint even if the log reaches back far enough, since applying th
 row again stays as it is, or a difference that no rebuild mends would fill its disk. A member in a tie sends no checkpoint, which would break the tie.
 
 **Left open.** The vote is on the first row that differs. The donor may be wrong in a later one, and then has a majority. Only a whole pass before
-each rebuild would tell, and the wrong member would serve for up to a day meanwhile. That is one reason for keeping the rows.
+each rebuild would tell, and the wrong member would serve for up to a day meanwhile. That is one reason for keeping the rows. [It now compares its donors first](bugs/repair-spreads-a-wrong-row.md), and serves nothing meanwhile.
 
 ## The sum on MariaDB
 

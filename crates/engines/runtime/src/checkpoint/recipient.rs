@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use synod_net::{Connection, Credentials, dial};
-use synod_types::{DiskSpace, MemberId, Position};
+use synod_types::{DiskSpace, MemberId, MemberKind, Position};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::Xxh3;
@@ -116,8 +116,14 @@ impl From<io::Error> for Failure {
 }
 
 impl<E: Engine> Recipient<'_, E> {
-    /// Tries each of `donors` in turn.
-    pub async fn fetch(&self, mut donors: Vec<(MemberId, String)>) -> Result<Fetched, Error> {
+    /// Tries each of `donors` in turn. No comparison vouches for a standby's rows, so one is asked only if no full member has
+    /// any, or those that may have some have sent none for longer than a reboot takes. `awaited_since` carries that from
+    /// one attempt to the next.
+    pub async fn fetch(
+        &self,
+        mut donors: Vec<(MemberId, MemberKind, String)>,
+        awaited_since: &mut Option<Instant>,
+    ) -> Result<Fetched, Error> {
         let begun_with = folder::load::<MemberId>(&self.incoming.join(DONOR_FILE))?;
         if donors.is_empty() {
             tracing::warn!("the log cannot bring the rows up to date, and no other member has any to send");
@@ -125,21 +131,34 @@ impl<E: Engine> Recipient<'_, E> {
         let primary = self.state.view.borrow().as_ref().and_then(|view| view.primary);
         // By chance among equals, so that no one donor is always asked first.
         donors.shuffle(&mut rand::rng());
-        donors.sort_by_key(|&(id, _)| (Some(id) != begun_with, Some(id) == primary));
-        let mut may_have_rows = false;
-        for (donor, address) in donors {
-            match self.fetch_with_retries(donor, &address).await {
-                Ok(()) => return Ok(Fetched::Checkpoint(self.dir().files())),
+        donors.sort_by_key(|&(id, kind, _)| (!kind.is_full(), Some(id) != begun_with, Some(id) == primary));
+        let (mut may_have_rows, mut awaits_full_member) = (false, false);
+        for (donor, kind, address) in donors {
+            if awaits_full_member && !kind.is_full() {
+                tracing::warn!("no standby is asked for its rows while a full member may have some");
+                break;
+            }
+            let may_send_later = match self.fetch_with_retries(donor, &address).await {
+                Ok(()) => {
+                    *awaited_since = None;
+                    return Ok(Fetched::Checkpoint(self.dir().files()));
+                }
                 Err(Failure::Disk(error)) => return Err(error.into()),
-                Err(Failure::Unreachable(why) | Failure::Damaged(why)) => {
+                Err(ref failure @ (Failure::Unreachable(ref why) | Failure::Damaged(ref why))) => {
                     tracing::warn!("no checkpoint from member {donor}: {why}");
                     may_have_rows = true;
+                    matches!(failure, Failure::Unreachable(_))
                 }
                 Err(Failure::Declined(why)) => {
                     tracing::warn!("no checkpoint from member {donor}: {why}");
                     let is_no_better = why == STOPPED_COPY && *self.state.has_stopped_copy.lock();
                     may_have_rows |= why != NO_ROWS && !is_no_better;
+                    why != NO_ROWS && why != STOPPED_COPY
                 }
+            };
+            if may_send_later && kind.is_full() {
+                awaits_full_member =
+                    awaited_since.get_or_insert_with(Instant::now).elapsed() < MAX_WAIT_FOR_DONOR;
             }
         }
         *self.state.no_donor_at.lock() = Some(self.state.engine().position());

@@ -76,6 +76,10 @@ struct Carryover {
     needs_checkpoint_at: Option<Position>,
     /// When doubted rows first found no donor.
     lacks_donor_since: Option<Instant>,
+    /// Since when the rebuild that is under way has waited for a full member's rows.
+    donor_awaited_since: Option<Instant>,
+    /// The donors that it has found alike, if it had to compare them.
+    alike_donors: Option<Vec<MemberId>>,
     /// The last membership that the log node reported.
     membership: Membership,
     /// The task that scrubs the current rows. It stops when this is dropped.
@@ -356,9 +360,15 @@ impl<E: Engine> Supervisor<E> {
             oldest,
         };
         let with_stores = donors.into_iter().filter(|(id, _)| carryover.membership.kind(*id).has_store());
-        let donors = with_stores.map(|(id, at)| (id, at.store)).collect();
-        let fetched = self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?;
+        let donors =
+            Vec::from_iter(with_stores.map(|(id, at)| (id, carryover.membership.kind(id), at.store)));
+        let Some(donors) = self.interruptible(self.trusted_donors(carryover, donors)).await? else {
+            return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
+        };
+        let fetching = recipient.fetch(donors, &mut carryover.donor_awaited_since);
+        let fetched = self.interruptible(fetching).await?.map_err(Interruption::Fatal)?;
         let Fetched::Checkpoint(checkpoint) = fetched else {
+            carryover.alike_donors = None;
             if self.files.folder().is_doubted() {
                 return self.do_without_donor(carryover, matches!(fetched, Fetched::NobodyHasRows)).await;
             }

@@ -3,7 +3,6 @@
 Steps: two full members, a log-only one and a standby. Failing memory changes a value on the standby. The replica loses its rows, is
 rebuilt, and becomes the primary. A payment changes another row of that page.
 Expected: all voters read 100. With `control` the standby is down during the rebuild.
-It is played on request.
 """
 
 from toolskit import *
