@@ -1,6 +1,7 @@
 """The script of the way back reopens an old MariaDB whose replication has failed, if the operator has sent `STOP SLAVE` first.
 
-With `started`, `START SLAVE` has then erased the error and the relay log. With `unreadable` the server may not read its own files.
+With `started`, `START SLAVE` has then erased the error and the relay log. With `unreadable` its `master.info` is gone.
+More cases: started, unreadable
 """
 
 import runpy
