@@ -38,7 +38,9 @@ pub fn snapshot(server: &OrdinaryServer) -> Rows {
     let (mut client, (deliver, delivered)) = (Client::open(&server.options()).unwrap(), mpsc::channel());
     prepare_session(&mut client).unwrap();
     begin_snapshot(&mut client).unwrap();
-    std::thread::spawn(move || serve_snapshot(&mut client, &|| true, |rows| deliver.send(rows).unwrap()));
+    std::thread::spawn(move || {
+        serve_snapshot(&mut client, &|| true, &|_| Ok(Default::default()), |rows| deliver.send(rows).unwrap())
+    });
     delivered.recv().unwrap()
 }
 

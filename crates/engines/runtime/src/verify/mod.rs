@@ -8,6 +8,7 @@
 
 mod participants;
 mod parts;
+mod sequences;
 mod serve;
 mod snapshot;
 mod step;
@@ -21,7 +22,7 @@ use synod_types::{MemberId, Position};
 
 pub(crate) use self::participants::{Participants, call};
 pub(crate) use self::serve::{Request, serve};
-pub use self::snapshot::{Definitions, Part, RangeDigest, RowRange, Sample, Snapshot, TableList};
+pub use self::snapshot::{Definitions, Part, RangeDigest, RowRange, Sample, Sequences, Snapshot, TableList};
 pub(crate) use self::step::{Budget, Cursor, Found, Outcome};
 pub use self::sweep::Sweep;
 

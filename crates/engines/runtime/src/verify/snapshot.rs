@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
+use synod_types::Position;
 use synod_types::codec::Added;
 
 use crate::Objects;
@@ -55,6 +56,18 @@ pub struct TableList {
     /// The store's own settings that bear on what its rows mean, by name. A store of 97bbc832 names none.
     #[serde(default, with = "Added::<2417>")]
     pub settings: BTreeMap<String, String>,
+    /// Its sequences. A store of 97bbc832 names none.
+    #[serde(default, with = "Added::<2418>")]
+    pub sequences: Sequences,
+}
+
+/// The states of sequences, of which an engine keeps no snapshot. Each is from the snapshot's position or a later one.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequences {
+    /// Each that could be read, by name.
+    pub states: BTreeMap<String, String>,
+    /// None is from a later position than this.
+    pub through: Position,
 }
 
 /// Consecutive rows of one table.

@@ -97,16 +97,17 @@ impl Budget {
 }
 
 impl Participants {
-    /// The tables, if all stores have the same.
+    /// The tables, if all stores have the same, and the same sequences. The snapshots may be later ones afterwards.
     pub async fn compare_table_lists(&mut self) -> Result<Result<Vec<(String, String)>, Found>, VerifyError> {
         let mut lists: Vec<TableList> = self.ask(&Request::TableList).await?;
         // No rebuild would change those.
         lists.iter_mut().for_each(|list| list.settings.clear());
+        let sequences = Vec::from_iter(lists.iter_mut().map(|list| std::mem::take(&mut list.sequences)));
         let groups = self.groups(&lists);
         if groups.len() > 1 {
             return Ok(Err(Found { difference: self.describe_schema(&lists), groups, local_key: None }));
         }
-        Ok(Ok(lists.swap_remove(0).tables))
+        Ok(self.compare_sequences(&sequences).await?.map_or(Ok(lists.swap_remove(0).tables), Err))
     }
 
     /// The first setting that is not the same on all stores which name it.

@@ -12,19 +12,19 @@ mod sum;
 mod table;
 
 use std::any::Any;
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use synod_runtime::{Definitions, Objects, RangeDigest, RowRange, Sample, Snapshot, TableList};
+use synod_runtime::{Definitions, Objects, RangeDigest, RowRange, Sample, Sequences, Snapshot, TableList};
 
 use self::catalog::{Catalog, hashes_of_definitions};
 pub use self::outside::{Comparison, compare_catalogs, sequences};
 pub use self::sum::RowSum;
 use self::table::Table;
-use crate::session::{NOT_THE_SERVERS, QueryError, REHEARSAL, Row, Session, texts};
+use crate::session::{NOT_THE_SERVERS, QueryError, REHEARSAL, Row, Session, quote, texts};
 
 /// How soon an idle snapshot notices that it must end.
 const CHECK_EVERY: Duration = Duration::from_millis(20);
@@ -62,9 +62,14 @@ pub struct Rows(mpsc::Sender<Request>);
 
 type Request = Box<dyn FnOnce(&mut Reader<'_>) + Send>;
 
+/// Gets the states of the named sequences from [`states_of`], in another session. A replica locks a sequence for each step,
+/// and the snapshot's transaction must not be in the way of that.
+type ReadSequences<'a> = dyn Fn(Vec<[String; 2]>) -> io::Result<Sequences> + 'a;
+
 /// What the session's thread reads with.
 struct Reader<'a> {
     sql: Undisturbed<'a>,
+    read_sequences: &'a ReadSequences<'a>,
     /// The database, the name and the type of every table and view.
     listing: Option<Vec<[String; 3]>>,
     catalog: Option<Catalog>,
@@ -91,11 +96,16 @@ pub fn begin_snapshot(sql: &mut dyn Session) -> io::Result<()> {
 
 /// Gives a handle to `deliver`, and answers its requests on this thread until it is dropped.
 /// `is_undisturbed` says whether the server still runs, and has begun no schema change since the snapshot.
-pub fn serve_snapshot(sql: &mut dyn Session, is_undisturbed: &dyn Fn() -> bool, deliver: impl FnOnce(Rows)) {
+pub fn serve_snapshot(
+    sql: &mut dyn Session,
+    is_undisturbed: &dyn Fn() -> bool,
+    read_sequences: &ReadSequences<'_>,
+    deliver: impl FnOnce(Rows),
+) {
     let (requests, incoming) = mpsc::channel();
     deliver(Rows(requests));
     let sql = Undisturbed { sql, is_undisturbed };
-    let mut reader = Reader { sql, listing: None, catalog: None, tables: HashMap::new() };
+    let mut reader = Reader { sql, read_sequences, listing: None, catalog: None, tables: HashMap::new() };
     while is_undisturbed() {
         match incoming.recv_timeout(CHECK_EVERY) {
             Ok(request) => request(&mut reader),
@@ -103,6 +113,18 @@ pub fn serve_snapshot(sql: &mut dyn Session, is_undisturbed: &dyn Fn() -> bool, 
             Err(mpsc::RecvTimeoutError::Disconnected) => return,
         }
     }
+}
+
+/// The state of each of these sequences that can be read at once.
+pub fn states_of(sql: &mut dyn Session, sequences: &[[String; 2]]) -> io::Result<BTreeMap<String, String>> {
+    prepare_session(sql)?;
+    sql.query("SET autocommit = 1, lock_wait_timeout = 0")?;
+    let state_of = |[database, name]: &[String; 2]| {
+        let state = "CONCAT('next value ', next_not_cached_value, ' of cycle ', cycle_count)";
+        let rows = texts::<1>(sql, &format!("SELECT {state} FROM {}.{}", quote(database), quote(name)));
+        Some((format!("{database}.{name}"), rows.ok()?.concat().pop()?))
+    };
+    Ok(sequences.iter().filter_map(state_of).collect())
 }
 
 fn disturbed() -> QueryError {
@@ -120,7 +142,7 @@ impl Session for Undisturbed<'_> {
     }
 }
 
-/// Whether it has rows to compare. A sequence has none: a rolled back transaction advances it on the primary alone.
+/// Whether it has rows to compare. A sequence's row is in no snapshot, and is compared apart.
 fn has_rows([.., kind]: &[String; 3]) -> bool {
     kind != "VIEW" && kind != "SEQUENCE"
 }
@@ -203,7 +225,11 @@ impl Snapshot for Rows {
             let globals = MEANINGS.map(|name| format!("@@GLOBAL.{name}")).join(", ");
             let values = texts::<{ MEANINGS.len() }>(&mut reader.sql, &format!("SELECT {globals}"))?.concat();
             let settings = MEANINGS.map(String::from).into_iter().zip(values).collect();
-            Ok(TableList { digest: 0, tables: reader.tables_with_rows()?, settings })
+            let names = reader.listing()?.into_iter().filter(|[.., kind]| kind == "SEQUENCE");
+            let names = Vec::from_iter(names.map(|[database, name, _]| [database, name]));
+            let sequences =
+                if names.is_empty() { Sequences::default() } else { (reader.read_sequences)(names)? };
+            Ok(TableList { digest: 0, tables: reader.tables_with_rows()?, settings, sequences })
         })
     }
 

@@ -112,6 +112,10 @@ impl Order {
         self.chosen.take_due()
     }
 
+    pub fn chosen(&self) -> Position {
+        self.chosen.get()
+    }
+
     pub fn is_chosen(&self, position: Position) -> bool {
         position <= self.chosen.get()
     }

@@ -10,7 +10,7 @@ use ::synod_mariadb_audit as audit;
 use parking_lot::{Mutex, RwLock};
 use synod_mariadb_audit::{QueryError, Row, Rows, Session};
 use synod_mariadb_server::find_damaged_definition;
-use synod_runtime::Fault;
+use synod_runtime::{Fault, Sequences};
 use synod_types::Position;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, oneshot};
@@ -168,7 +168,12 @@ pub fn snapshot_at(
             let is_undisturbed =
                 || provider.schema.last_begun() <= position && !provider.closed.initialized();
             match begun {
-                Ok(()) => audit::serve_snapshot(sql, &is_undisturbed, |rows| drop(deliver.send(Ok(rows)))),
+                Ok(()) => audit::serve_snapshot(
+                    sql,
+                    &is_undisturbed,
+                    &|names| read_sequences(provider, names),
+                    |rows| drop(deliver.send(Ok(rows))),
+                ),
                 Err(error) => drop(deliver.send(Err(error))),
             }
         });
@@ -178,6 +183,14 @@ pub fn snapshot_at(
         let Some(_task) = started.transpose()? else { return Ok(None) };
         delivered.await.map_err(|_| io::Error::other(synod_runtime::Closed))?.map(Some)
     }
+}
+
+/// The caller's own session keeps the server open meanwhile.
+fn read_sequences(provider: &ProviderState, names: Vec<[String; 2]>) -> io::Result<Sequences> {
+    let read = move |sql: &mut Sql| audit::states_of(&mut Local(sql), &names);
+    let states =
+        Sql::spawn(&provider.server, "synod-states", read)?.join().expect("a panic ends the process")?;
+    Ok(Sequences { states, through: provider.order.exposed().max(provider.order.chosen()) })
 }
 
 /// Looks for a missing file and then for a damaged page, and reports the first as the member's fault.
