@@ -8,6 +8,7 @@
 
 mod participants;
 mod parts;
+mod sequences;
 mod serve;
 mod snapshot;
 mod step;
@@ -21,7 +22,7 @@ use synod_types::{MemberId, Position};
 
 pub(crate) use self::participants::{Participants, call};
 pub(crate) use self::serve::{Request, serve};
-pub use self::snapshot::{Definitions, Part, RangeDigest, RowRange, Sample, Snapshot, TableList};
+pub use self::snapshot::{Definitions, Part, RangeDigest, RowRange, Sample, Sequences, Snapshot, TableList};
 pub(crate) use self::step::{Budget, Cursor, Found, Outcome};
 pub use self::sweep::Sweep;
 
@@ -89,6 +90,8 @@ pub async fn verify(
     let mut participants = connect(credentials, stores).await?;
     let position = participants.take_snapshots().await?;
     let mut comparison = Comparison { position, members: participants.members(), rows: 0, difference: None };
+    // It is told only if the rows are the same.
+    comparison.difference = participants.compare_settings().await?;
     let mut budget = Budget::default();
     let tables = match participants.compare_table_lists().await? {
         Ok(tables) => tables,

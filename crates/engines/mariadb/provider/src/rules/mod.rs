@@ -61,7 +61,11 @@ pub enum Occasion<'a> {
 
 pub fn check(catalog: Catalog, thread: &Thread, occasion: Occasion) -> Result<(), ClientError> {
     match occasion {
-        Occasion::Beginning => portions::check(thread).and_then(|()| replacements::check_temporary(thread)),
+        Occasion::Beginning => {
+            portions::check(thread)?;
+            replacements::check_temporary(thread)?;
+            unlogged::check_under_locks(thread)
+        }
         Occasion::OpeningCursor => portions::check_cursor(thread),
         Occasion::Naming(names) => databases::check(thread, names),
         Occasion::Rebuilding(tables) => foreign_keys::check_rebuild(catalog, thread, tables),
@@ -75,6 +79,7 @@ pub fn check(catalog: Catalog, thread: &Thread, occasion: Occasion) -> Result<()
         Occasion::Starting(names) => partitions::check(catalog, thread, names),
         Occasion::Defining(table) => {
             table_rules::check(catalog, table)?;
+            partitions::check_columns(catalog, thread, table)?;
             table_rules::check_time_zone(thread, table)?;
             table_rules::check_zone_of_keys(thread, table)?;
             table_rules::check_lists(thread, table)
