@@ -8,6 +8,6 @@
 
 **Fix.** It begins with the abort itself. A program's own `ROLLBACK`, `COMMIT` or `START TRANSACTION` ends it too. So does the failure of a request whose program had begun the transaction, since its client knows of none.
 
-**Cost.** A procedure that handles the abort of its own transaction, and returns without a `ROLLBACK`, leaves that to its client.
+**Cost.** A procedure that handles the abort of its own transaction, and returns without a `ROLLBACK`, now [fails](commit-behind-a-handled-abort-says-ok.md).
 
 **Tests.** `tests/fixed-bugs/handler-hides-a-schema-changes-abort.py`.

@@ -101,7 +101,10 @@ impl Local {
     /// A statement has ended. Notes whether the client may now go on in a transaction that it has lost.
     pub(super) fn track_cut(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
         let is_clients_success = !failed && !thread.is_nested();
-        if is_clients_success && thread.is_ending_transaction() && self.last_run != thread.statement() {
+        let was_manual = self.was_left_in_transaction;
+        let is_counted =
+            || thread.is_ending_transaction() || (was_manual && thread.is_setting() && is_end(thread));
+        if is_clients_success && self.last_run != thread.statement() && is_counted() {
             self.request.ends_ahead = self.request.ends_ahead.saturating_sub(1);
         }
         let is_told = failed && ends_request;
@@ -148,7 +151,7 @@ pub fn report_abort(thread: &Thread) {
         local.dropped_command = (is_unheard && thread.is_idle()).then(|| command(thread));
         if thread.is_idle() && !thread.is_nested() {
             // The server drops this request, so no statement of it will end.
-            let ends = thread.with_request(|command, text| command == TEXT && count_ends(text) > 0);
+            let ends = thread.with_request(|command, text| command == TEXT && count_ends(text, thread) > 0);
             local.was_left_in_transaction &= !ends;
             local.seems_in_transaction &= !ends;
             local.is_cut_off = local.was_left_in_transaction;
@@ -156,7 +159,23 @@ pub fn report_abort(thread: &Thread) {
             local.is_cut_off = true;
             local.request.has_lost_programs_transaction = !local.was_left_in_transaction;
         }
+        if thread.is_run_by_program() {
+            local.request.aborted_statement = Some(thread.statement());
+        }
     });
+}
+
+/// Whether the current statement, which has succeeded, is a program that has handled an abort and has not ended the transaction.
+/// Its caller would take the work for done, and could commit in ways that look like the start of a retry, such as `BEGIN`.
+pub(super) fn has_hidden_abort(thread: &Thread) -> bool {
+    with(thread, |local| {
+        local.is_cut_off && local.request.aborted_statement.is_some_and(|it| it >= thread.statement())
+    })
+}
+
+/// Fails such a statement, and returns whether it has.
+pub fn fail_if_hidden(thread: &Thread) -> bool {
+    has_hidden_abort(thread).then(|| refuse(thread, ClientError::cut_off())).is_some()
 }
 
 pub(super) fn command(thread: &Thread) -> u8 {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use wsrep::Thread;
 
+use crate::client_error::ClientError;
 use crate::reads::freshness::{self, Freshness};
+use crate::session::abort_delivery::{fail_if_hidden, has_hidden_abort};
 use crate::session::answers::refuse_ahead;
 use crate::session::held_id::Ending;
 use crate::session::statements::{
@@ -19,6 +21,7 @@ use crate::{admission, client_error};
 const NEXT_REQUEST: Duration = Duration::from_micros(400);
 
 pub(super) fn end_statement(provider: &ProviderState, thread: &Thread, failed: bool, ends_request: bool) {
+    let failed = failed || (thread.is_run_by_program() && thread.is_calling() && fail_if_hidden(thread));
     if ends_request && !failed {
         close_if_cut_short(provider, thread);
     }
@@ -34,6 +37,9 @@ pub(super) fn end_statement(provider: &ProviderState, thread: &Thread, failed: b
             with(thread, |local| local.session.evict());
             provider.sql_thread.wake();
         }
+    } else if !failed && !thread.is_nested() && has_hidden_abort(thread) {
+        // Its OK has left, and has announced another answer.
+        refuse_ahead(thread, ClientError::cut_off());
     } else if !failed
         && !thread.is_nested()
         && with(thread, |local| local.has_more_statements(thread))

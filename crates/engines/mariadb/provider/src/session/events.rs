@@ -125,7 +125,7 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
                 thread.with_query(|query| reads_no_rows(query) && !query.contains(&b'@'));
             local.request.may_have_many = thread.with_query(|query| query.contains(&b';'));
             if local.request.may_have_many || local.was_left_in_transaction || local.is_cut_off {
-                local.request.ends_ahead = thread.with_query(count_ends);
+                local.request.ends_ahead = thread.with_query(|text| count_ends(text, thread));
             }
         }
         local.session.is_busy.store(true, SeqCst);

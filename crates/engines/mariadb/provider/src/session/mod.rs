@@ -102,6 +102,8 @@ struct Request {
     ends_ahead: usize,
     /// Synod has aborted a transaction that one of its programs had begun, so the client may not know that there was one.
     has_lost_programs_transaction: bool,
+    /// The last of its statements in which Synod has aborted the transaction. Those around that one have lower numbers.
+    aborted_statement: Option<u64>,
     /// A part of its answer has come to the gate.
     has_sent: bool,
     /// It has run as far as a table, so it could lose its transaction on a stock server too.

@@ -33,7 +33,8 @@ pub(super) fn is_commit(text: &[u8]) -> bool {
 
 /// How many statements of `text` end a transaction in so many words. None counts if the text goes on to work in a
 /// transaction that it leaves open.
-pub(super) fn count_ends(text: &[u8]) -> usize {
+pub(super) fn count_ends(text: &[u8], thread: &Thread) -> usize {
+    let mut is_manual = !thread.is_autocommitting() && !thread.has_begun();
     let (mut ends, mut has_begun, mut has_work) = (0, false, false);
     for statement in words(text).split(|word| word == b";") {
         let [verb, rest @ ..] = statement else { continue };
@@ -44,6 +45,12 @@ pub(super) fn count_ends(text: &[u8]) -> usize {
             (has_begun, has_work) = (true, false);
         } else if is_listed("commit rollback", verb) && !rest.iter().any(|it| is_listed("to", it)) {
             (ends, has_begun) = (ends + 1, false);
+        } else if let Some(value) = autocommit_in(rest).filter(|_| is_listed("set", verb)) {
+            let is_on = is_listed("1 on true", value);
+            if is_on && is_manual {
+                (ends, has_begun) = (ends + 1, false);
+            }
+            is_manual = !is_on && (is_manual || is_listed("0 off false", value));
         } else {
             has_work = true;
         }
@@ -53,11 +60,16 @@ pub(super) fn count_ends(text: &[u8]) -> usize {
 
 /// Whether `statement`, which is a `SET`, gives a value to the server's `autocommit`.
 pub(super) fn sets_autocommit(statement: &[u8]) -> bool {
-    let words = Vec::from_iter(tokens(statement).take_while(|word| word != b";"));
-    words.windows(2).enumerate().any(|(at, pair)| {
+    autocommit_in(&Vec::from_iter(tokens(statement).take_while(|word| word != b";"))).is_some()
+}
+
+/// The first word of that value.
+fn autocommit_in<'a>(words: &[&'a [u8]]) -> Option<&'a [u8]> {
+    let (at, _) = words.windows(2).enumerate().find(|&(at, pair)| {
         let is_users = words[..at].ends_with(&[b"@"]) && !words[..at].ends_with(&[b"@", b"@"]);
         is_listed("autocommit .autocommit", pair[0]) && is_listed("= :", pair[1]) && !is_users
-    })
+    })?;
+    words[at + 2..].iter().copied().find(|word| word != b"=")
 }
 
 /// Whether the statement is a `ROLLBACK TO` or a `RELEASE` of a savepoint that does not exist.

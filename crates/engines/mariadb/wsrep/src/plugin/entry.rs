@@ -159,6 +159,7 @@ unsafe extern "C" fn init<P: Provider>(_: Opaque, setup: &abi::Setup) -> Status 
                 provider::<P>().log_sequence_step(thread, table, image, write)
             },
             may_answer: |thread| provider::<P>().may_answer(thread),
+            before_last_ok: |thread| provider::<P>().before_last_ok(thread),
             may_send: |thread, is_last| provider::<P>().may_send(thread, is_last),
             awaits_end: |thread| provider::<P>().awaits_end(thread),
             greet: |thread| provider::<P>().greet(thread),

@@ -236,6 +236,9 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// Whether the answer that is being written must show an open transaction, even if the server has none.
     fn awaits_end(&self, thread: &Thread) -> bool;
 
+    /// The server is about to write the OK with which a request ends. An error that this raises takes its place.
+    fn before_last_ok(&self, thread: &Thread);
+
     /// A client that came over TCP is about to be greeted. Returns whether its session will be a primary's.
     fn greet(&self, thread: &Thread) -> bool;
 
@@ -258,6 +261,7 @@ pub(crate) struct Calls {
     pub log_sequence_step: LogSequenceStep,
     pub may_answer: fn(&Thread) -> bool,
     pub awaits_end: fn(&Thread) -> bool,
+    pub before_last_ok: fn(&Thread),
     pub may_send: fn(&Thread, bool) -> bool,
     pub greet: fn(&Thread) -> bool,
     pub check_login: fn(&Thread, bool) -> Result<(), Refusal>,

@@ -1,4 +1,4 @@
-//! Lets an answer say that a transaction is open, though the server has rolled it back.
+//! Lets an answer say that a transaction is open, though the server has rolled it back, and lets an error take an OK's place.
 //!
 //! Drivers send neither `COMMIT` nor `ROLLBACK` if their last answer lacked that flag.
 
@@ -10,6 +10,7 @@ use crate::sys::abi::Opaque;
 use crate::sys::hook::Wrapped;
 use crate::sys::methods::{self, SendEnd, SendOk};
 use crate::sys::process::guarded;
+use crate::sys::symbols::symbols;
 
 const CLASSES: [&str; 2] = ["Protocol_text", "Protocol_binary"];
 const IN_TRANSACTION: c_uint = 1;
@@ -39,6 +40,20 @@ unsafe extern "C" fn send_ok(
     insert_id: u64,
     message: *const c_char,
 ) -> bool {
+    let has_failed = |thread: &Thread| {
+        thread.connection() != 0 && thread.has_answered() && thread.error() == 0 && {
+            (calls().before_last_ok)(thread);
+            thread.error() != 0
+        }
+    };
+    if let Some(thread) = guarded(|| Thread::current_if_any().filter(has_failed)) {
+        // SAFETY: the server would have made this call in place of the present one, had the error come a moment earlier.
+        return unsafe {
+            let message = (symbols().thd_get_error_message)(thread.0).cast();
+            let state = (symbols().mysql_errno_to_sqlstate)(thread.error());
+            (symbols().send_error)(protocol, thread.error(), message, state)
+        };
+    }
     // SAFETY: these are the server's own arguments, apart from one flag.
     unsafe { SEND_OK.own(protocol)(protocol, shown(status), warnings, rows, insert_id, message) }
 }

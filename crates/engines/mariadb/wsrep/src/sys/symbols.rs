@@ -49,6 +49,8 @@ symbols! {
     reset_outcome = "_ZN16Diagnostics_area22reset_diagnostics_areaEv": unsafe extern "C" fn(Opaque),
     set_error = "_ZN16Diagnostics_area16set_error_statusEjPKcS1_RK27Sql_user_condition_identityPK13Sql_condition":
         unsafe extern "C" fn(Opaque, c_uint, *const c_char, *const c_char, &Opaque, Opaque),
+    send_error = "_ZN8Protocol10send_errorEjPKcS1_":
+        unsafe extern "C" fn(Opaque, c_uint, *const c_char, *const c_char) -> bool,
     has_rows_left = "_Z26bulk_parameters_iterationsP3THD": unsafe extern "C" fn(Opaque) -> bool,
     is_connection_alive = "_Z23thd_is_connection_aliveP3THD": unsafe extern "C" fn(Opaque) -> bool,
     copy_key = "_Z8key_copyPhPKhPK6st_keyjb": unsafe extern "C" fn(*mut u8, Opaque, Opaque, c_uint, bool),

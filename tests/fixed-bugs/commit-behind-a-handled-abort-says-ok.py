@@ -6,8 +6,9 @@ its note fails. A column is added to the accounts while the note waits for a row
 Expected: an error, or the payment. Seen: OK, and no payment. The control has no schema change.
 The other cases send each statement alone, and commit by `SET autocommit = 1` or by the next `BEGIN`.
 
-More cases: autocommit, begin
-It is played on request.
+The `CALL` may also be a prepared one or a block, and the payment a procedure's that commits by turning `autocommit` on.
+
+More cases: autocommit, begin, change, prepared, block, inside
 """
 
 import sys
@@ -16,6 +17,7 @@ import threading
 from lib import ACCOUNTS, CONTROL, Cluster, failed, must, run, verdict, wait_for
 
 NOTE = "UPDATE note SET seen = seen + 1"
+SHRUGS = f"DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; {NOTE}"
 payment = [
     "UPDATE account SET balance = balance - 30 WHERE id = 1",
     "UPDATE account SET balance = balance + 30 WHERE id = 2",
@@ -26,12 +28,21 @@ if "autocommit" in sys.argv:
     requests = ["SET autocommit = 0", *payment, "SET autocommit = 1"]
 if "begin" in sys.argv:
     requests = ["BEGIN", *payment, "BEGIN", "COMMIT"]
+if "change" in sys.argv:
+    requests = ["BEGIN", *payment, "CREATE TABLE other (id INT PRIMARY KEY)"]
+if "prepared" in sys.argv:
+    requests = [requests[0].replace(payment[2], f"EXECUTE IMMEDIATE '{payment[2]}'")]
+if "block" in sys.argv:
+    requests = [requests[0].replace(payment[2], f"BEGIN NOT ATOMIC {SHRUGS}; END")]
+if "inside" in sys.argv:
+    requests = ["CALL pay()"]
 
 cluster = Cluster().create("--lease", "3s", members=1)
 cluster.sql(
     ACCOUNTS,
     "CREATE TABLE note (id INT PRIMARY KEY, seen INT); INSERT note VALUES (1, 0)",
-    f"CREATE PROCEDURE take_note() BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; {NOTE}; END",
+    f"CREATE PROCEDURE take_note() BEGIN {SHRUGS}; END",
+    f"CREATE PROCEDURE pay() BEGIN SET autocommit = 0; {'; '.join(payment)}; SET autocommit = 1; END",
 )
 session, answers = cluster.connect(), []
 with cluster.connect() as holder:

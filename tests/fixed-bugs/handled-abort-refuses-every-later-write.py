@@ -8,7 +8,6 @@ In the case `request` the payment is `SET autocommit = 0; ...; SET autocommit = 
 The control has no schema change.
 
 More cases: request
-It is played on request.
 """
 
 import sys
