@@ -154,17 +154,13 @@ fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
             return Err(ClientError::denied_before());
         }
         let ends_request = session::with(thread, |local| !local.has_more_statements(thread));
-        if let Some(old) = session::with(thread, |local| local.id.take_ambiguous(thread, ends_request)) {
-            old.make_unclear(thread)?;
-        }
-        session::with(thread, |local| {
+        let (id, oldest) = session::with(thread, |local| {
+            let old = local.id.take_ambiguous(thread, ends_request);
             let (session, owner) = (local.session.clone(), local.user.clone());
-            Ok(local
-                .id
-                .get_or_reserve(thread, ends_request, || sequencer.reserve(session, owner))
-                .id
-                .to_string())
-        })
+            let id = local.id.get_or_reserve(thread, ends_request, || sequencer.reserve(session, owner)).id;
+            (id, old.and_then(|old| local.id.keep_former(old)))
+        });
+        oldest.map_or(Ok(()), |it| it.make_unclear(thread)).map(|()| id.to_string())
     })
 }
 

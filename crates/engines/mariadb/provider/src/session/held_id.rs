@@ -12,13 +12,16 @@
 //! Some statements may be a payment that came to nothing, or only a step before the payment: a `SELECT` of a function that can
 //! write, for one. Neither `aborted` nor `committed` would be true of both. Such a statement spends nothing, but makes the ID
 //! *doubtful*: a commit goes under its sequel, and a client that asks again gets a new one. If the statement has succeeded,
-//! that question also makes the old one `unclear`.
+//! the old one shares the fate of the new one, but reads `unclear` after its commit.
 
 use synod_types::TxnId;
 use wsrep::Thread;
 
 use crate::commit::sequencer::Reservation;
 use crate::session::statements::assigns;
+
+/// A session that checks and asks again without ever committing keeps no more replaced IDs than this.
+const MAX_FORMER: usize = 64;
 
 #[derive(Default)]
 pub struct HeldId {
@@ -149,9 +152,23 @@ impl HeldId {
         !may_be_for_payment || (ends_request && !self.could_write && (!is_under_way || is_told()))
     }
 
-    /// The ID, if the session's next transaction may be its own or somebody else's.
+    /// Ties an ID from [`take_ambiguous`](Self::take_ambiguous) to the one that has replaced it. Returns the oldest, if there are too many.
+    pub fn keep_former(&mut self, mut old: Reservation) -> Option<Reservation> {
+        let new = self.reservation.as_mut().filter(|it| it.id.epoch == old.id.epoch)?;
+        new.former = std::mem::take(&mut old.former);
+        new.former.push(old);
+        (new.former.len() > MAX_FORMER).then(|| new.former.remove(0))
+    }
+
+    /// How many are tied to it.
+    pub fn formers(&self) -> usize {
+        self.reservation.as_ref().map_or(0, |it| it.former.len())
+    }
+
+    /// The latest ID of which it is unknown whether the session's next transaction is its own or somebody else's.
     pub fn doubtful(&self) -> Option<TxnId> {
-        self.get().filter(|_| self.is_doubtful)
+        let held = self.reservation.as_ref()?;
+        if self.is_doubtful { Some(held.id) } else { held.former.last().map(|it| it.id) }
     }
 
     pub fn get(&self) -> Option<TxnId> {
@@ -160,13 +177,12 @@ impl HeldId {
 
     /// The session itself looks `id` up. If it holds that only for a sequel, it lets it go, or the lookup would close it.
     pub fn before_lookup(&mut self, thread: &Thread, id: TxnId) {
-        if self.outlived() == Some(id)
-            && !self.has_run_program
-            && !thread.is_writing()
-            && !thread.has_written()
-        {
-            self.reservation = None;
+        if self.has_run_program || thread.is_writing() || thread.has_written() {
+            return;
         }
+        let is_outlived = self.outlived() == Some(id);
+        self.reservation.take_if(|_| is_outlived);
+        self.reservation.iter_mut().for_each(|held| held.former.retain(|it| it.id != id));
     }
 
     /// Has any commit go under the ID's sequel.

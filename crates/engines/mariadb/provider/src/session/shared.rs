@@ -27,7 +27,7 @@ pub struct Session {
     /// It is remote, and is no longer waiting for this member's promotion.
     pub(super) wants_role: AtomicBool,
     is_fenced: AtomicBool,
-    /// The number of its doubtful ID, or 0, while it does work that may be another client's. A lookup waits for that.
+    /// The number of its latest doubtful ID, or 0, while it does work that may be another client's. A lookup waits for that.
     spared: AtomicU64,
     /// It may hold a lock that the server does not break for a schema change or an applier.
     pub(super) holds_locks: AtomicBool,
@@ -84,7 +84,7 @@ impl Session {
     }
 
     pub fn is_spared(&self, number: u64) -> bool {
-        self.spared.load(SeqCst) == number
+        self.spared.load(SeqCst) >= number
     }
 
     pub fn is_fenced(&self) -> bool {

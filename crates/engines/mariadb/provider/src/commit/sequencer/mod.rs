@@ -122,6 +122,9 @@ pub struct Reservation {
     pub id: TxnId,
     /// `None` once the ID has been used.
     sequencer: Option<Arc<Sequencer>>,
+    /// The IDs that it has replaced, and that the client may still take for this one. A lookup of one stops the session too.
+    /// They are spent with this one, and read `unclear` after its commit.
+    pub former: Vec<Reservation>,
 }
 
 impl Reservation {
@@ -129,7 +132,7 @@ impl Reservation {
     pub fn make_unclear(self, thread: &Thread) -> Result<(), ClientError> {
         let sequencer = self.sequencer.as_ref().expect("the ID is unused");
         let session = session::with(thread, |local| local.session.clone());
-        let nothing = Bytes::copy_from_slice(Draft::default().write_set(Position(0), Flags::NOTHING.0));
+        let nothing = no_rows();
         let state = sequencer.wait_for_room(thread, thread.transaction(), Duration::MAX)?;
         if session.is_fenced() {
             return Err(ClientError::fenced());
@@ -137,6 +140,10 @@ impl Reservation {
         sequencer.push(state, Some(self.id.sequel()), &nothing, false, nothing.clone());
         Ok(())
     }
+}
+
+fn no_rows() -> Bytes {
+    Bytes::copy_from_slice(Draft::default().write_set(Position(0), Flags::NOTHING.0))
 }
 
 impl Drop for Reservation {
@@ -177,7 +184,7 @@ impl Sequencer {
 
     pub fn reserve(self: &Arc<Self>, session: Arc<Session>, owner: Arc<str>) -> Reservation {
         let id = TxnId { epoch: self.epoch, number: self.state.lock().ids.reserve(session, owner) };
-        Reservation { id, sequencer: Some(self.clone()) }
+        Reservation { id, sequencer: Some(self.clone()), former: Vec::new() }
     }
 
     /// Puts the thread's transaction in the log, and returns once the caller is to commit it. A schema change is then chosen.
@@ -201,7 +208,7 @@ impl Sequencer {
         if held_id.is_some_and(|it| it.epoch != self.epoch) {
             return Err(self.parts.standing.not_primary());
         }
-        let outlived = session::with(thread, |local| local.id.outlived());
+        let (outlived, formers) = session::with(thread, |local| (local.id.outlived(), local.id.formers()));
         if draft.bytes() > MAX_TXN_BYTES {
             return Err(ClientError::too_large());
         }
@@ -220,7 +227,7 @@ impl Sequencer {
             return Err(ClientError::fenced());
         }
         state.throttle.admit(draft.bytes()).map_err(ClientError::not_admitted)?;
-        let position = state.batches.tip().position.next();
+        let position = Position(state.batches.tip().position.next().0 + formers as u64);
         let payload = match offer {
             Offer::Rows { transaction, keys, work, flags } => {
                 let State { cascades, conflicts, .. } = &mut *state;
@@ -243,6 +250,14 @@ impl Sequencer {
         let mut reservation = session::with(thread, |local| local.id.take());
         let reserved = reservation.as_mut().and_then(|it| it.sequencer.take().map(|_| it.id));
         let reserved = outlived.map(TxnId::sequel).or(reserved);
+        // These share the commit's batch, so whoever hears `unclear` can see it.
+        for former in reservation.iter_mut().flat_map(|it| &mut it.former) {
+            former.sequencer = None;
+            let nothing = no_rows();
+            let tip =
+                self.append(&mut state, Some(former.id.sequel()), &nothing, false, Some(nothing.clone()));
+            state.last_for_applier = tip.position;
+        }
         let Some(mut turn) = turn else {
             let tip = self.push(state, reserved, payload, true, Bytes::copy_from_slice(payload));
             return self.wait(thread, Sent { tip });
@@ -286,8 +301,6 @@ impl Sequencer {
         draft: &mut Draft,
         write: impl FnOnce(),
     ) -> Result<(), ClientError> {
-        // The session writes the row, so an applier only stores the position here.
-        let nothing = Bytes::copy_from_slice(Draft::default().write_set(Position(0), Flags::NOTHING.0));
         // A replica locks the sequence against everything else that uses it.
         let mut keys = Keys::default();
         keys.set_serial();
@@ -298,7 +311,8 @@ impl Sequencer {
         let hold =
             self.parts.order.hold(Some(position.previous())).expect("only what is sequenced is claimed");
         let payload = draft.write_set(state.conflicts.add(position, &keys, |_, _| false), Flags::PLAIN.0);
-        self.push(state, None, payload, true, nothing);
+        // The session writes the row, so an applier only stores the position here.
+        self.push(state, None, payload, true, no_rows());
         let is_chosen = self.verdict(position) == Verdict::Chosen;
         if is_chosen {
             write();
