@@ -1,6 +1,6 @@
 """On MariaDB a prepared batch gets OK, but lacks payments, if it calls a stored function that inserts a row.
 
-It takes no fault, and a stock server does the same. Each batch must leave the rows that single executions leave.
+It takes no fault, and a stock server does the same. Each batch must leave and count the rows that single executions do.
 With `control` the statement is executed once for each row.
 """
 
@@ -39,7 +39,8 @@ def play(opening, statement, is_batch):
     answers = [client.batch(statement, ROWS)] if is_batch else [client.execute(statement, *row) for row in ROWS]
     errors = [it for it in map(error_of, [*answers, client.query("COMMIT")]) if it]
     need(is_batch or not errors, f"{statement}: {errors}")
-    return errors or [cluster.sql(f"SELECT * FROM {table} ORDER BY id") for table in ("payment", "ledger")]
+    tables = [cluster.sql(f"SELECT * FROM {table} ORDER BY id") for table in ("payment", "ledger")]
+    return errors or (tables, sum(it[0][1] for it in answers))
 
 
 wrong = []

@@ -320,7 +320,7 @@ impl Thread {
     }
 
     /// The session's `Diagnostics_area`.
-    fn outcome(&self) -> Opaque {
+    pub(super) fn outcome(&self) -> Opaque {
         // SAFETY: the message lies in it.
         unsafe { (symbols().thd_get_error_message)(self.0).byte_sub(OUTCOME_MESSAGE) }
     }

@@ -1,13 +1,13 @@
 //! Keeps a prepared batch's rows of values from the stored programs that its statement calls.
 //!
 //! A write that finds a batch in its session runs once for each row that is left, and uses those up. The server hides the
-//! batch from a trigger's statements, but not from a function's.
+//! batch from a trigger's statements, but not from a function's. It also adds the rows of a function's statements to the batch's count.
 
 use std::ptr::null_mut;
 
 use crate::Thread;
 use crate::sys::abi::Opaque;
-use crate::sys::layout::{PREPARED_BYTES, THREAD_BATCH_WORD};
+use crate::sys::layout::{OUTCOME_ROWS, PREPARED_BYTES, THREAD_BATCH_WORD};
 use crate::sys::symbols::symbols;
 
 /// Asks the server about a made-up session, which has nothing but a batch with rows left.
@@ -21,11 +21,14 @@ pub(crate) fn prove() -> Result<(), String> {
 }
 
 pub(crate) fn hide_during<T>(thread: &Thread, work: impl FnOnce() -> T) -> T {
-    // SAFETY: the place is proven, and only the session's own thread uses it.
+    // SAFETY: the places are proven, and only the session's own thread uses them.
     unsafe {
         let place = thread.0.cast::<Opaque>().add(THREAD_BATCH_WORD);
         let batch = place.replace(null_mut());
+        let rows = (!batch.is_null()).then(|| thread.outcome().byte_add(OUTCOME_ROWS).cast::<u64>());
+        let counted = rows.map(|it| (it, it.read()));
         let result = work();
+        counted.into_iter().for_each(|(rows, count)| rows.write(count));
         place.write(batch);
         result
     }

@@ -83,6 +83,7 @@ pub(crate) const ARENA_STATE_WORD: usize = 3;
 pub(crate) const OUTCOME_STATE: usize = 0;
 pub(crate) const OUTCOME_NUMBER: usize = 8;
 pub(crate) const OUTCOME_MESSAGE: usize = 26;
+pub(crate) const OUTCOME_ROWS: usize = 544;
 pub(crate) const OUTCOME_INSERT_ID: usize = 552;
 pub(crate) const OUTCOME_STATUS: usize = 564;
 

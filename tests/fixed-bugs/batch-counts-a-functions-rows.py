@@ -2,7 +2,6 @@
 
 Of two debits one lacks the funds, yet the OK counts two rows. Expected: the count of single executions.
 With `control` the statement is executed once for each row.
-It is played on request.
 """
 
 from lib import CONTROL, Cluster, need, verdict
