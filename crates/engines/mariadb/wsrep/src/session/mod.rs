@@ -7,5 +7,6 @@ pub(crate) mod clock;
 pub(crate) mod interruptions;
 pub(crate) mod locking_reads;
 pub(crate) mod logins;
+pub(crate) mod repreparing;
 pub(crate) mod returning;
 pub(crate) mod status;
