@@ -8,6 +8,6 @@
 
 **Fix.** A failed `RENAME TABLE` keeps its own error unless it has changed a foreign key. It was not made void: replicas would skip it, and their triggers might then be worded otherwise.
 
-**Cost.** Its ID still reads `committed`: see `tests/known-bugs/failed-rename-reads-committed.py`.
+**Cost.** Its ID still read `committed`, until [a later fix](failed-rename-reads-committed.md) made it void.
 
 **Tests.** `tests/fixed-bugs/failed-rename-says-it-was-committed.py`.

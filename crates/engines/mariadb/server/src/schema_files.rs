@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File, Metadata};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -52,8 +53,8 @@ struct Entry {
     /// The bytes of a database's `db.opt`.
     options: Option<Vec<u8>>,
     defines_table: bool,
-    /// It defines a view or triggers.
-    is_text: bool,
+    /// The bytes of a file that defines a view or triggers.
+    text: Option<Arc<[u8]>>,
     /// It defines a table, and InnoDB has no file for that. The server writes such a file before it turns to InnoDB, so
     /// it comes and goes on the primary alone for a `CREATE TABLE ... SELECT`, which is refused there.
     is_draft: bool,
@@ -101,7 +102,7 @@ impl SchemaFiles {
             identity: is_settled.then_some(identity),
             version: xxh3_64(&bytes),
             defines_table: has_extension(path, &["frm", "par"]) && !bytes.starts_with(b"TYPE="),
-            is_text: bytes.starts_with(b"TYPE="),
+            text: bytes.starts_with(b"TYPE=").then(|| bytes[..].into()),
             is_draft: false,
             options: path.ends_with("db.opt").then(|| bytes.clone()),
             meaning: meaning(bytes),
@@ -120,9 +121,28 @@ impl SchemaFiles {
         Ok(())
     }
 
+    /// Durably writes back the files of views and triggers that have other bytes `now`. A `RENAME TABLE` that fails gives every
+    /// table its name back, but words those files anew.
+    pub fn restore_texts(&self, dir: &Path, now: &Self) -> io::Result<()> {
+        for (path, entry) in &self.0 {
+            let is_reworded = now.0.get(path).is_some_and(|it| it.version != entry.version);
+            let Some(text) = entry.text.as_ref().filter(|_| is_reworded) else { continue };
+            let path = dir.join(path);
+            // A recovery removes such a draft, as it does the server's own.
+            let mut draft = path.clone().into_os_string();
+            draft.push("~");
+            let mut file = File::create(&draft)?;
+            file.write_all(text)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(path.parent().expect("it lies in a database"))?.sync_all()?;
+        }
+        Ok(())
+    }
+
     /// The files of views and triggers, each with the sum of its bytes.
     pub fn texts(&self) -> BTreeMap<PathBuf, u64> {
-        let texts = self.0.iter().filter(|(_, entry)| entry.is_text);
+        let texts = self.0.iter().filter(|(_, entry)| entry.text.is_some());
         texts.map(|(path, entry)| (path.clone(), entry.version)).collect()
     }
 

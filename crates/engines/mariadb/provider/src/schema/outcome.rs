@@ -183,8 +183,19 @@ impl Observer {
         self.before.lock().system_tables.are_kept(provider)
     }
 
-    pub fn has_kept_foreign_keys(&self, provider: &ProviderState) -> bool {
-        self.before.lock().has_same_foreign_keys(provider)
+    /// The change has failed, and this member is to give its result. If it has only worded views or triggers anew, that is
+    /// undone, so that it is void and the other members need not run it.
+    pub fn undo_rewording(&self, provider: &ProviderState) {
+        let before = self.before.lock();
+        let files = look_again(provider, &before.files);
+        let is_all = files.texts() != before.files.texts()
+            && files.mean_the_same_as(&before.files)
+            && !provider.schema.has_dropped_tables()
+            && before.has_same_foreign_keys(provider)
+            && before.system_tables.are_kept(provider);
+        if is_all && let Err(error) = before.files.restore_texts(data_directory(), &files) {
+            provider.process.fail(Fault::Disk(format!("cannot put a view or a trigger back: {error}")));
+        }
     }
 
     pub fn has_touched_triggers(&self) -> bool {

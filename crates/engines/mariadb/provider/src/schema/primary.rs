@@ -293,11 +293,6 @@ fn finish(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> 
     let outcome = own_outcome(provider, thread, tip);
     let ending = outcome.ending();
     let has_left_no_trace = ending.is_void && outcome.is_without_effect;
-    // The server has given every table its name back, and has only written the files of their triggers and views anew.
-    let is_undone = error != 0
-        && !ending.is_void
-        && thread.is_renaming_tables()
-        && provider.schema.observer.has_kept_foreign_keys(provider);
     // Statements about triggers lock the trigger's name, and so cannot surprise each other.
     if provider.schema.observer.has_touched_triggers() && thread.subject() != Some(Subject::ViewOrTrigger) {
         provider.schema.trigger_moves.fetch_add(1, SeqCst);
@@ -338,7 +333,7 @@ fn finish(provider: &ProviderState, thread: &Thread) -> Result<(), ClientError> 
         return Err(session::with(thread, |local| local.note_doubt(tip.id)));
     }
     // `synod follow` must get the error that the old server had, and knows that such a statement has taken effect.
-    let is_partial = error != 0 && !ending.is_void && !is_undone && thread.user() != wsrep::FOLLOWER;
+    let is_partial = error != 0 && !ending.is_void && thread.user() != wsrep::FOLLOWER;
     if error == 0 || is_partial {
         session::with(thread, |local| local.note_commit(tip));
     }
@@ -355,6 +350,9 @@ fn own_outcome(provider: &ProviderState, thread: &Thread, tip: Tip) -> Outcome {
     let is_stopped_quietly = thread.error() == 0 && thread.has_overrun_limit();
     let error = if is_stopped_quietly { client_error::STATEMENT_TIMEOUT } else { thread.error() };
     let errors = Vec::from_iter((error != 0).then_some(error));
+    if error != 0 && thread.is_renaming_tables() {
+        provider.schema.observer.undo_rewording(provider);
+    }
     let mut outcome = provider.schema.observer.end(provider, errors, false);
     let is_idle = running(&provider.schema, |it| it.shows_in_definitions)
         && provider.schema.observer.has_kept_definitions(provider, &outcome);

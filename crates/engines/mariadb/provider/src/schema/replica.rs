@@ -136,6 +136,14 @@ fn apply_change(
     provider.schema.is_known_to_succeed.store(false, SeqCst);
     let is_for_earlier_build =
         ending.and_then(|it| it.digest).is_some_and(|it| is_digest_of_earlier_build(provider, it));
+    let is_rename = || {
+        synod_mariadb_server::tokens(&statement_of(events))
+            .next()
+            .is_some_and(|it| it.eq_ignore_ascii_case(b"rename"))
+    };
+    if !errors.is_empty() && provider.schema.takeover.is_running() && is_rename() {
+        provider.schema.observer.undo_rewording(provider);
+    }
     let outcome = provider.schema.observer.end(provider, errors, is_for_earlier_build);
     recovery::restart_if_due(provider, events, &outcome, ending);
     // A full disk says nothing against these rows. An `ALTER TABLE` of partitions has no footprint, but its files tell too.
