@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::{fs, io};
 
-use synod_types::TxnId;
+use synod_types::{Outcome, TxnId};
 
 use crate::founding::replace_file;
 
@@ -14,7 +14,7 @@ const FILE: &str = "synod-void-changes";
 /// An epoch has at most one that lost its primary, so this many of those outlast the log's outcomes.
 const KEPT: usize = 10_000;
 
-/// The list in a data directory, oldest first.
+/// The list in a data directory, oldest first. Once any has been dropped, it begins with the [sequel](TxnId::sequel) of the highest that was.
 pub struct VoidChanges(pub Vec<TxnId>);
 
 impl VoidChanges {
@@ -30,9 +30,25 @@ impl VoidChanges {
 
     /// Drops the oldest if it is too long. The last of each epoch may have lost its primary, so any other goes first.
     pub fn trim(&mut self) {
-        while self.0.len() > KEPT {
+        let mut dropped = Self::last_dropped(&self.0);
+        self.0.drain(..usize::from(dropped.is_some()));
+        while self.0.len() + usize::from(dropped.is_some()) > KEPT {
             let failed = self.0.windows(2).position(|it| it[0].epoch == it[1].epoch);
-            self.0.remove(failed.unwrap_or(0));
+            dropped = dropped.max(Some(self.0.remove(failed.unwrap_or(0))));
+        }
+        self.0.splice(..0, dropped.map(TxnId::sequel));
+    }
+
+    fn last_dropped(list: &[TxnId]) -> Option<TxnId> {
+        list.first().filter(|it| it.original() != **it).map(|it| it.original())
+    }
+
+    /// What such a `list` says of `id`, which is chosen, and which its member has passed.
+    pub fn outcome(list: &[TxnId], id: TxnId) -> Outcome {
+        match Self::last_dropped(list) {
+            _ if list.contains(&id) => Outcome::Void,
+            Some(dropped) if id <= dropped => Outcome::Forgotten,
+            _ => Outcome::Committed,
         }
     }
 
@@ -54,6 +70,19 @@ mod tests {
         let mut voids = VoidChanges(vec![id(11, 1), id(11, 2)]);
         voids.0.extend((1..=KEPT as u64).map(|number| id(21, number)));
         voids.trim();
-        assert_eq!((voids.0.len(), &voids.0[..2]), (KEPT, &[id(11, 2), id(21, 2)][..]));
+        assert_eq!((voids.0.len(), &voids.0[1..3]), (KEPT, &[id(11, 2), id(21, 3)][..]));
+    }
+
+    #[test]
+    fn no_change_that_was_dropped_reads_committed() {
+        let id = |number| TxnId { epoch: Epoch(21), number };
+        // An ID can be taken long before its change fails.
+        let mut voids = VoidChanges(vec![id(8), id(2)]);
+        for number in 10..10 + KEPT as u64 {
+            voids.0.push(id(number));
+            voids.trim();
+        }
+        let outcomes = [2, 8, 11, 10 + KEPT as u64].map(|it| VoidChanges::outcome(&voids.0, id(it)));
+        assert_eq!(outcomes, [Outcome::Forgotten, Outcome::Forgotten, Outcome::Void, Outcome::Committed]);
     }
 }

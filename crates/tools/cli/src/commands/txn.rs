@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use synod_client::{Client, Error};
 use synod_config::units;
+use synod_mariadb_server::VoidChanges;
 use synod_types::{Outcome, Position, TxnId};
 use tokio::time::{Instant, timeout};
 
@@ -59,7 +60,9 @@ pub async fn run(args: Args) -> Result<()> {
         Outcome::Committed | Outcome::Aborted | Outcome::Void => Ok(()),
         Outcome::Pending => bail!("it is not settled yet: ask again once `synod status` shows a primary"),
         Outcome::Unclear => bail!("its session committed a part of it, or something else: look at the rows"),
-        Outcome::Forgotten => bail!("it is older than `log.outcome_retention`: look for its rows instead"),
+        Outcome::Forgotten => bail!(
+            "it is older than `log.outcome_retention`, or than 10,000 failed schema changes: look for its rows instead"
+        ),
     }
 }
 
@@ -165,8 +168,12 @@ async fn ask_stores(remote: &Remote, id: TxnId, latest: Position) -> Outcome {
     let stores = Vec::from_iter(poll.0.values().filter_map(|member| member.store.as_ref().ok()));
     // After a restart, a store's tip lacks its ID's number.
     let is_other = |tip: TxnId| tip != id && tip.number != 0;
-    if stores.iter().any(|store| store.void_changes.contains(&id)) {
+    let any_says =
+        |outcome| stores.iter().any(|store| VoidChanges::outcome(&store.void_changes, id) == outcome);
+    if any_says(Outcome::Void) {
         Outcome::Void
+    } else if any_says(Outcome::Forgotten) {
+        Outcome::Forgotten
     } else if stores.iter().any(|store| {
         store.tip.id.epoch > id.epoch
             || store.applied > latest

@@ -32,8 +32,7 @@ pub async fn outcome(
         }
     };
     match timeout(WAIT, settled).await {
-        Ok(()) if provider.void_changes.lock().contains(&id) => Outcome::Void,
-        Ok(()) => Outcome::Committed,
+        Ok(()) => VoidChanges::outcome(&provider.void_changes.lock(), id),
         Err(_) => Outcome::Pending,
     }
 }
@@ -84,6 +83,10 @@ pub fn note_void(provider: &ProviderState, id: TxnId) {
 }
 
 fn set_void(provider: &ProviderState, id: TxnId, is_void: bool) {
+    // A change under a sequel leaves its ID `unclear`, whatever its result.
+    if id != id.original() {
+        return;
+    }
     let mut voids = VoidChanges(provider.void_changes.lock().clone());
     voids.0.retain(|it| *it != id);
     voids.0.extend(is_void.then_some(id));
