@@ -166,7 +166,7 @@ fn check_statement(provider: &ProviderState, thread: &Thread) {
 fn use_table(provider: &ProviderState, thread: &Thread, is_servers: bool, is_system: bool) {
     if !is_servers {
         with(thread, |local| {
-            local.id.use_table();
+            local.id.use_table(thread);
             local.request.has_used_table |= !thread.is_in_prepare_request();
         });
     }

@@ -49,6 +49,8 @@ pub struct HeldId {
     could_transaction_write: bool,
     /// Whether that statement has entered a stored program.
     has_run_program: bool,
+    /// Whether that program has used a table with `autocommit`.
+    has_program_looked: bool,
     /// Whether the client's current statement has asked for it.
     was_asked_for: bool,
     /// Whether it is spent at the end of the client's statement, unless that commits.
@@ -196,6 +198,10 @@ impl HeldId {
         let is_over = || thread.is_autocommitting() && !thread.is_transaction_running();
         self.is_outlived |=
             self.has_lost_work && self.is_for_whole_statement && self.has_run_program && is_over();
+        // That transaction may have been the look at a balance that declines the payment, and the next only a note of that.
+        if self.has_program_looked && self.is_for_whole_statement && thread.is_run_by_program() && is_over() {
+            self.cast_doubt();
+        }
     }
 
     /// Must come before anything else is noted, since a stored program may be about to end the client's transaction.
@@ -299,7 +305,8 @@ impl HeldId {
         self.has_used_table = false;
     }
 
-    pub fn use_table(&mut self) {
+    pub fn use_table(&mut self, thread: &Thread) {
+        self.has_program_looked |= thread.is_run_by_program() && thread.is_autocommitting();
         self.has_used_table = true;
     }
 
@@ -404,6 +411,7 @@ impl HeldId {
         let (may_go_on, may_be_step) =
             (self.may_client_go_on(), self.may_come_before_payment(ending.has_failed));
         (self.could_write, self.could_transaction_write) = (false, false);
+        self.has_program_looked = false;
         self.was_denied |= ending.is_denied;
         self.was_manual = !ending.is_autocommitting;
         (self.was_asked_for, self.has_lost_work, self.has_run_program) = (false, false, false);
