@@ -159,7 +159,8 @@ impl Sink for AnswerWriter<'_> {
 fn flags(state: Status) -> u16 {
     let flag = |set, flag| if set { flag } else { 0 };
     flag(state.autocommit, status::AUTOCOMMIT)
-        | flag(state.in_transaction, status::IN_TRANS)
+        // Drivers skip a `ROLLBACK` without this flag, and a pool's next user would then get the same ID.
+        | flag(state.in_transaction || (state.holds_id && !state.autocommit), status::IN_TRANS)
         | flag(state.read_only_transaction, status::IN_TRANS_READ_ONLY)
         | flag(state.more_results, status::MORE_RESULTS)
 }

@@ -57,6 +57,8 @@ pub struct Status {
     pub autocommit: bool,
     /// A transaction is open.
     pub in_transaction: bool,
+    /// The session holds a transaction ID.
+    pub holds_id: bool,
     /// The open transaction is `READ ONLY`.
     pub read_only_transaction: bool,
     /// Another statement of the same query will answer after this one.

@@ -92,9 +92,12 @@ fn is_end(thread: &Thread) -> bool {
         && (thread.is_beginning() || thread.is_ending_transaction() || turns_autocommit_on())
 }
 
-/// Whether the client still has to end a transaction that it has lost, once the current statement has succeeded.
+/// Whether the client still has to end a transaction once the current statement has succeeded: one that it has lost, or one that
+/// has nothing but an ID so far.
 pub fn awaits_end(thread: &Thread) -> bool {
-    with(thread, |local| local.is_cut_off) && !is_end(thread) && !RESETS.contains(&command(thread))
+    let is_open =
+        |local: &mut Local| local.is_cut_off || (local.id.get().is_some() && !thread.is_autocommitting());
+    with(thread, is_open) && !is_end(thread) && !RESETS.contains(&command(thread))
 }
 
 impl Local {

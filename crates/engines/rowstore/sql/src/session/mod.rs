@@ -408,6 +408,7 @@ impl Session {
             autocommit: self.variables.autocommit,
             // A doomed transaction counts: drivers skip a ROLLBACK when this flag is off.
             in_transaction: !matches!(self.state, State::Idle),
+            holds_id: self.reservation.is_some(),
             read_only_transaction: matches!(&self.state, State::Open(open) if open.read_only),
             more_results: false,
         }

@@ -47,10 +47,10 @@ impl Session {
         };
         if !call.more_results {
             // Only then does the client hear the new ID before anything can commit under it.
-            let asks_id = || plan.registers.iter().any(|it| matches!(it, Register::Call(Function::TxnId, _)));
-            self.reservation.take_if(|it| it.is_doubtful() && !it.is_fenced() && asks_id());
+            self.reservation.take_if(|it| it.is_doubtful() && !it.is_fenced() && asks_id(&plan.registers));
         }
         let (mut status, mut position) = (self.status_in(&call), None);
+        status.holds_id |= asks_id(&plan.registers);
         if plan.table.is_some() || asks_position(&plan.registers) {
             if plan.table.is_none() {
                 self.catch_up_for_snapshot().await?;
@@ -159,4 +159,8 @@ async fn without_table(
         output.push(scope).await?;
     }
     output.finish(scope).await
+}
+
+fn asks_id(registers: &[Register]) -> bool {
+    registers.iter().any(|it| matches!(it, Register::Call(Function::TxnId, _)))
 }
