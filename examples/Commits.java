@@ -101,14 +101,14 @@ class Commits {
 
         String commitOnce(String statements, Object... arguments) throws SQLException, InterruptedException {
             // The line break ends any comment behind the last statement.
-            var query = "BEGIN; " + statements + "\n; COMMIT AND NO CHAIN; SELECT synod_txn_id()";
+            var query = "BEGIN; " + statements + "\n; COMMIT AND NO CHAIN NO RELEASE; SELECT synod_txn_id()";
             while (true) {
                 String id = null;
                 try {
                     if (connection == null) {
                         connection = connect.open();
                         // The ID must not be that of a transaction which a pool has left open.
-                        ask(connection, "ROLLBACK AND NO CHAIN");
+                        ask(connection, "ROLLBACK AND NO CHAIN NO RELEASE");
                         nextId = ask(connection, "SELECT synod_txn_id()");
                     }
                     id = nextId;

@@ -97,14 +97,14 @@ class OneRoundTrip:
 
     def commit_once(self, statements: str, arguments: object = None) -> str:
         # The line break ends any comment behind the last statement.
-        query = f"BEGIN; {statements}\n; COMMIT AND NO CHAIN; SELECT synod_txn_id()"
+        query = f"BEGIN; {statements}\n; COMMIT AND NO CHAIN NO RELEASE; SELECT synod_txn_id()"
         while True:
             txn_id = ""
             try:
                 if not self.connection:
                     self.connection = self.connect()
                     # The ID must not be that of a transaction which a pool has left open.
-                    ask(self.connection, "ROLLBACK AND NO CHAIN")
+                    ask(self.connection, "ROLLBACK AND NO CHAIN NO RELEASE")
                     self.next_id = ask(self.connection, "SELECT synod_txn_id()")
                 txn_id = self.next_id
                 self.next_id = ask(self.connection, query, arguments)

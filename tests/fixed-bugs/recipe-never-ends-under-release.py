@@ -1,6 +1,5 @@
 """On MariaDB under `completion_type = RELEASE`, the recipe "one round trip" reconnects for ever, and never pays.
 
-It is played on request.
 Expected: a payment, or an error. Happens: its first `ROLLBACK` closes each new connection. With `control` the setting is left alone.
 """
 
@@ -8,7 +7,7 @@ import runpy
 import threading
 from pathlib import Path
 
-from lib import ACCOUNTS, CONTROL, Cluster, verdict
+from lib import ACCOUNTS, CONTROL, Cluster, verdict, wait
 
 recipes = runpy.run_path(Path(__file__).resolve().parents[2] / "examples/commits.py")
 
@@ -18,6 +17,6 @@ setting, opened = None if CONTROL else "SET completion_type = 'RELEASE'", []
 recipe = recipes["OneRoundTrip"](lambda: opened.append(1) or cluster.connect(init_command=setting))
 payer = threading.Thread(target=recipe.commit_once, args=["UPDATE account SET balance = 70 WHERE id = 1"], daemon=True)
 payer.start()
-payer.join(5)
+wait(lambda: not payer.is_alive() or len(opened) > 3, 60)
 balance = cluster.sql("SELECT balance FROM account WHERE id = 1")[0][0]
-verdict(payer.is_alive() and len(opened) > 3, f"it has opened {len(opened)} connections, and the balance is {balance}")
+verdict(payer.is_alive() or balance != 70, f"it has opened {len(opened)} connections, and the balance is {balance}")
