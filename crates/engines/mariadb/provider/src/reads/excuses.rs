@@ -106,12 +106,26 @@ fn joined(words: &[&[u8]]) -> Vec<u8> {
     words[..1].iter().copied().chain(rest).flatten().copied().collect()
 }
 
-/// Whether a bracket follows anything but an operator, a reserved word or one of the commonest built-in functions.
+/// Whether a bracket follows anything but an operator, a reserved word, a common built-in function or one of Synod's.
 fn may_call_routine(words: &[&[u8]]) -> bool {
     const BUILT_IN: &str = "cast coalesce concat concat_ws convert find_in_set greatest if ifnull in instr least locate \
         lower nullif replace trim upper = , ( + - * / < > % all and as avg between by count database distinct else exists \
         from group_concat having index join like max min not on or over partition schema select sum then union using when where";
-    words.windows(2).any(|pair| pair[1] == b"(" && !is_listed(BUILT_IN, pair[0]))
+    const FUNCTIONS: &str = "abs ascii ceil ceiling char char_length connection_id crc32 curdate current_date \
+        current_time current_timestamp current_user curtime date date_add date_format date_sub datediff day dayofmonth dayofweek \
+        dense_rank extract field first_value floor format from_unixtime hex hour isnull json_array json_arrayagg json_contains \
+        json_extract json_length json_object json_objectagg json_unquote json_value lag last_day last_value lead left length lpad \
+        ltrim md5 minute mod month now pow power quarter rand rank repeat reverse right round row_number rpad rtrim second sha1 \
+        sha2 sign sqrt std stddev str_to_date substr substring substring_index time timediff timestamp timestampadd timestampdiff \
+        truncate unhex unix_timestamp user utc_timestamp uuid variance version week year \
+        synod_last_commit synod_position synod_role synod_snapshot synod_txn_id";
+    (1..words.len()).filter(|&at| words[at] == b"(").any(|at| {
+        // A stored function may have such a name, and is then called with its database, or with a blank before the bracket.
+        let is_plain = !words[..at - 1].ends_with(&[b"."]);
+        let touches = words[at - 1].as_ptr_range().end == words[at].as_ptr();
+        !(is_plain
+            && (is_listed(BUILT_IN, words[at - 1]) || (touches && is_listed(FUNCTIONS, words[at - 1]))))
+    })
 }
 
 #[cfg(test)]
@@ -125,6 +139,8 @@ mod tests {
             ("SET sql_mode = CONCAT(@@sql_mode, ';'); BEGIN; ROLLBACK", None, None),
             ("SET STATEMENT wsrep_sync_wait = 0 FOR CALL p()", None, None),
             ("SELECT * FROM t; SELECT f()", Some(0), Some(1)),
+            ("SELECT ROUND(n), NOW(), synod_position() FROM t; SELECT d . round(1)", Some(0), Some(1)),
+            ("SELECT now ()", Some(0), Some(0)),
             ("COMMIT; SELECT * FROM t", Some(1), Some(1)),
             ("SELECT 1; SHOW WARNINGS; CALL p()", Some(2), Some(2)),
             ("SELECT * FROM information_schema.TABLES", Some(0), Some(0)),

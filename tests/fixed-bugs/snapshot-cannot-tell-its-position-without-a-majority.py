@@ -3,7 +3,6 @@
 So do `synod_position()`, `synod_role()`, `NOW()` and `ROUND()`, which are all taken for stored routines.
 
 Expected: the snapshot's position. The control freezes nothing.
-It is played on request.
 """
 
 import signal
@@ -17,5 +16,5 @@ session = cluster.connect(replica)
 must(session, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
 cluster.send(f"m{replica}/log", signal.SIGCONT if CONTROL else signal.SIGSTOP)
 must(session, "SELECT SUM(balance) FROM account")
-answer = run(session, "SELECT synod_snapshot()")
+answer = run(session, "SELECT synod_snapshot(), synod_position(), synod_role(), NOW(), ROUND(balance) FROM account")
 verdict(failed(answer), f"the answer is {answer}")
