@@ -77,10 +77,11 @@ pub fn before_statement(provider: &ProviderState, thread: &Thread) -> Result<(),
     is_due.map_or(Ok(()), |insists| catch_up(provider, thread, insists))
 }
 
-/// A statement has locked a table, and has yet to read it.
-pub fn before_table(provider: &ProviderState, thread: &Thread) {
+/// A statement has locked a table, and has yet to read it. If that `is_system`, it holds definitions or accounts.
+pub fn before_table(provider: &ProviderState, thread: &Thread, is_system: bool) {
     let is_excused = session::with(thread, |local| local.is_confirmed_later())
-        || (thread.has_lasting_snapshot() && matches!(thread.sight(), Sight::Snapshot(_)));
+        || (thread.has_lasting_snapshot() && matches!(thread.sight(), Sight::Snapshot(_)))
+        || (is_system && is_at_chosen_moment(thread) && thread.is_showing_programs());
     if !is_excused && let Err(failure) = catch_up(provider, thread, false) {
         answers::refuse(thread, failure);
         thread.interrupt();

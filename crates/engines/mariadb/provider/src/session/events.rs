@@ -171,7 +171,7 @@ fn use_table(provider: &ProviderState, thread: &Thread, is_servers: bool, is_sys
         });
     }
     unlogged::before_table(thread);
-    let catch_up = || freshness::before_table(provider, thread);
+    let catch_up = || freshness::before_table(provider, thread, is_system);
     if is_system && thread.is_remote() && provider.schema.connection() != Some(thread.connection()) {
         system_tables::enter(&with(thread, |local| local.session.clone()), thread, catch_up);
     } else {
