@@ -109,6 +109,10 @@ pub fn may_send(provider: &ProviderState, thread: &Thread, is_last: bool) -> boo
         }
         cannot_tell("which columns that table has")
     };
+    // The server keeps the statement, and a driver may have sent its execution already. Only on a replica is that sure to commit nothing.
+    if thread.is_in_prepare_request() && provider.standing.term_of(thread).is_err() {
+        return thread.answer_preparation_with_error(failure.code, &failure.message);
+    }
     is_last && thread.answer_with_error(failure.code, &failure.message)
 }
 

@@ -295,6 +295,13 @@ impl Thread {
         self.replace_by_error(code, b"08004", message)
     }
 
+    /// The same for the answer to a preparation, if that is so short that the server sends it in one piece.
+    pub fn answer_preparation_with_error(&self, code: u32, message: &str) -> bool {
+        // It sends a first piece only once its buffer is full, within which the request has lain.
+        let buffer = self.network().map_or(0, |it| it.buffer_end.addr().saturating_sub(it.request.addr()));
+        JUDGED_BYTES.get() < buffer && self.answer_with_error(code, message)
+    }
+
     /// The same with an error that has been [raised](Self::raise) since the server wrote its answer.
     pub fn answer_with_raised_error(&self) -> bool {
         // SAFETY: the server has a static C string for any number.

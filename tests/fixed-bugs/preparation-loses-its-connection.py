@@ -27,7 +27,8 @@ def prepare(session, sql):
     with contextlib.suppress(OSError):
         statement = session.prepare(sql)
         answer = "ok" if isinstance(statement, int) else error_of(statement)
-    return answer, round(time.monotonic() - began)
+    is_open = session.value("SELECT 7") == "7"
+    return answer if is_open else "closed", round(time.monotonic() - began)
 
 
 answers = dict(zip(QUERIES, ThreadPoolExecutor().map(prepare, sessions, QUERIES)))
