@@ -8,7 +8,9 @@ The other cases send each statement alone, and commit by `SET autocommit = 1` or
 
 The `CALL` may also be a prepared one or a block, and the payment a procedure's that commits by turning `autocommit` on.
 
-More cases: autocommit, begin, change, prepared, block, inside
+In the cases with `key` the note is found by its key, and the server then rolls back only between two of the procedure's statements.
+
+More cases: autocommit, begin, change, prepared, block, inside, key, key-inside
 """
 
 import sys
@@ -16,7 +18,8 @@ import threading
 
 from lib import ACCOUNTS, CONTROL, Cluster, failed, must, run, verdict, wait_for
 
-NOTE = "UPDATE note SET seen = seen + 1"
+CASE = "-".join(sys.argv[1:]).split("-")
+NOTE = "UPDATE note SET seen = seen + 1" + " WHERE id = 1" * ("key" in CASE)
 SHRUGS = f"DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; {NOTE}"
 payment = [
     "UPDATE account SET balance = balance - 30 WHERE id = 1",
@@ -34,7 +37,7 @@ if "prepared" in sys.argv:
     requests = [requests[0].replace(payment[2], f"EXECUTE IMMEDIATE '{payment[2]}'")]
 if "block" in sys.argv:
     requests = [requests[0].replace(payment[2], f"BEGIN NOT ATOMIC {SHRUGS}; END")]
-if "inside" in sys.argv:
+if "inside" in CASE:
     requests = ["CALL pay()"]
 
 cluster = Cluster().create("--lease", "3s", members=1)

@@ -7,7 +7,9 @@ Expected: its next writes commit, as after a real deadlock. Seen: each gets 1213
 In the case `request` the payment is `SET autocommit = 0; ...; SET autocommit = 1`, and every retry of that gets 1213.
 The control has no schema change.
 
-More cases: request
+In the case `key` the note is found by its key.
+
+More cases: request, key
 """
 
 import sys
@@ -16,6 +18,7 @@ import threading
 from lib import ACCOUNTS, CONTROL, Cluster, failed, must, run, verdict, wait_for
 
 DEBIT, NOTE = "UPDATE account SET balance = balance - 1 WHERE id = 1", "UPDATE note SET seen = seen + 1"
+NOTE += " WHERE id = 1" * ("key" in sys.argv)
 first, later = "CALL pay()", DEBIT
 if "request" in sys.argv:
     first = later = f"SET autocommit = 0; {DEBIT}; {NOTE}; SET autocommit = 1"

@@ -162,7 +162,7 @@ pub fn report_abort(thread: &Thread) {
             local.is_cut_off = true;
             local.request.has_lost_programs_transaction = !local.was_left_in_transaction;
         }
-        if thread.is_run_by_program() {
+        if thread.is_nested() || thread.is_in_text_request() || thread.is_in_execute_request() {
             local.request.aborted_statement = Some(thread.statement());
         }
     });
