@@ -23,6 +23,8 @@ pub struct Freshness {
     has_spare_wait: bool,
     /// A wait [in hindsight](super::hindsight) has failed, so another would only double the limit.
     pub(super) has_given_up: bool,
+    /// It found its session [at a chosen moment](is_at_chosen_moment). The server hides the transaction while it reads routines.
+    began_at_chosen_moment: bool,
     /// Counted from the current statement.
     unexcused: Option<Unexcused>,
 }
@@ -60,7 +62,10 @@ pub fn before_request(provider: &ProviderState, thread: &Thread) -> Result<(), C
         is_on_primary: provider.standing.term_of(thread).is_ok(),
     };
     let unexcused = thread.with_query(|text| first_unexcused(text, circumstances));
-    session::with(thread, |local| local.freshness.unexcused = unexcused);
+    session::with(thread, |local| {
+        local.freshness.unexcused = unexcused;
+        local.freshness.began_at_chosen_moment = circumstances.is_at_chosen_moment;
+    });
     before_statement(provider, thread)
 }
 
@@ -81,7 +86,9 @@ pub fn before_statement(provider: &ProviderState, thread: &Thread) -> Result<(),
 pub fn before_table(provider: &ProviderState, thread: &Thread, is_system: bool) {
     let is_excused = session::with(thread, |local| local.is_confirmed_later())
         || (thread.has_lasting_snapshot() && matches!(thread.sight(), Sight::Snapshot(_)))
-        || (is_system && is_at_chosen_moment(thread) && thread.is_showing_programs());
+        || (is_system
+            && thread.is_showing_programs()
+            && session::with(thread, |local| local.freshness.began_at_chosen_moment));
     if !is_excused && let Err(failure) = catch_up(provider, thread, false) {
         answers::refuse(thread, failure);
         thread.interrupt();
