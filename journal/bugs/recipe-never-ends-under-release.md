@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/fixed-bugs/recipe-never-ends-under-release.py`.
+**Tests.** `tests/fixed-bugs/recipe-never-ends-under-release.py`. It now makes the setting after it has connected. PyMySQL's own `COMMIT` behind an `init_command` had closed each connection before the recipe got it.

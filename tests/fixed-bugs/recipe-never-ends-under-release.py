@@ -7,14 +7,23 @@ import runpy
 import threading
 from pathlib import Path
 
-from lib import ACCOUNTS, CONTROL, Cluster, verdict, wait
+from lib import ACCOUNTS, CONTROL, Cluster, must, verdict, wait
 
 recipes = runpy.run_path(Path(__file__).resolve().parents[2] / "examples/commits.py")
 
 cluster = Cluster().create("--lease", "3s", members=1)
 cluster.sql(ACCOUNTS)
-setting, opened = None if CONTROL else "SET completion_type = 'RELEASE'", []
-recipe = recipes["OneRoundTrip"](lambda: opened.append(1) or cluster.connect(init_command=setting))
+opened = []
+
+
+def connect():
+    # PyMySQL commits behind an `init_command`, which would close the connection before the recipe had it.
+    opened.append(cluster.connect())
+    must(opened[-1], "DO 0" if CONTROL else "SET completion_type = 'RELEASE'")
+    return opened[-1]
+
+
+recipe = recipes["OneRoundTrip"](connect)
 payer = threading.Thread(target=recipe.commit_once, args=["UPDATE account SET balance = 70 WHERE id = 1"], daemon=True)
 payer.start()
 wait(lambda: not payer.is_alive() or len(opened) > 3, 60)
