@@ -6,7 +6,7 @@
 
 **Cause.** Its text was excused, but the check before each table saw a read of `mysql.proc`, which has no snapshots.
 
-**Fix.** After `WITH CONSISTENT SNAPSHOT`, the statements that list or show routines and events pass that check too. A call of a stored function still waits.
+**Fix.** After `WITH CONSISTENT SNAPSHOT`, a `SHOW` passes that check for the server's own tables. Two attempts failed, which asked the server for the snapshot and for the kind of statement: it hides both while it reads those tables. A call of a stored function still waits.
 
 **Cost.** None.
 

@@ -6,6 +6,7 @@
 
 use std::mem::take;
 
+use synod_mariadb_server::tokens;
 use wsrep::{Sight, Thread};
 
 use crate::client_error::ClientError;
@@ -84,10 +85,12 @@ pub fn before_statement(provider: &ProviderState, thread: &Thread) -> Result<(),
 
 /// A statement has locked a table, and has yet to read it. If that `is_system`, it holds definitions or accounts.
 pub fn before_table(provider: &ProviderState, thread: &Thread, is_system: bool) {
+    // The server takes any statement for a `SELECT` while it reads its own tables.
+    let is_show = |text: &[u8]| tokens(text).next().is_some_and(|verb| verb.eq_ignore_ascii_case(b"show"));
     let is_excused = session::with(thread, |local| local.is_confirmed_later())
         || (thread.has_lasting_snapshot() && matches!(thread.sight(), Sight::Snapshot(_)))
         || (is_system
-            && thread.is_showing_programs()
+            && thread.with_query(is_show)
             && session::with(thread, |local| local.freshness.began_at_chosen_moment));
     if !is_excused && let Err(failure) = catch_up(provider, thread, false) {
         answers::refuse(thread, failure);

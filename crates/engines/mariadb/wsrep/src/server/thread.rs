@@ -34,8 +34,6 @@ const DO: i32 = 74;
 const CALL: i32 = 88;
 /// `ALTER PROCEDURE` and `ALTER FUNCTION`.
 const ROUTINE_CHANGES: [i32; 2] = [90, 91];
-/// `SHOW CREATE` of a procedure, a function, an event or a package, and the lists of those.
-const PROGRAM_DISPLAYS: [i32; 10] = [92, 93, 94, 95, 123, 124, 154, 155, 156, 157];
 const CREATE_VIEW: i32 = 99;
 const DROP_VIEW: i32 = 100;
 const DROP_TRIGGER: i32 = 102;
@@ -251,11 +249,6 @@ impl Thread {
     /// Whether the current statement is a `SHOW VARIABLES` or a `SHOW STATUS`.
     pub fn is_showing_server_state(&self) -> bool {
         [SHOW_VARIABLES, SHOW_STATUS].contains(&ask!(self, thd_sql_command))
-    }
-
-    /// Whether it lists routines or events, or shows the definition of one.
-    pub fn is_showing_programs(&self) -> bool {
-        PROGRAM_DISPLAYS.contains(&ask!(self, thd_sql_command))
     }
 
     /// Whether the current statement is a `CREATE TABLE`.
