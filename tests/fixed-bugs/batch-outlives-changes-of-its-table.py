@@ -32,7 +32,11 @@ for opening, text in itertools.product(("DO 0", "BEGIN"), STATEMENTS):
     statement = client.prepare(text)
     rows = play(opening, statement, "DO 0")
     need(not isinstance(rows, int), f"{text}: {rows}")
-    for change, expected in (("COMMENT 'changed'", rows), ("RENAME COLUMN n TO m", 1054), ("RENAME COLUMN m TO n", rows)):
+    for change, expected in (
+        ("COMMENT 'changed'", rows),
+        ("RENAME COLUMN n TO m", 1054),
+        ("RENAME COLUMN m TO n", rows),
+    ):
         if (found := play(opening, statement, f"ALTER TABLE t {change}")) != expected:
             wrong.append(f"{opening}, {text}, {change}: {found}")
 verdict(wrong, f"{len(wrong)} batches went wrong: {wrong}")

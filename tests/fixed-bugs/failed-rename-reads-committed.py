@@ -29,4 +29,6 @@ answer = run(session, "RENAME TABLE " + ", ".join(swaps))
 is_kept = state() == before
 said = {must(cluster.connect(it), f"SELECT synod_txn_status('{txn}')")[0][0] for it in (1, 2, 3)}
 said.add(cluster.synod("txn", txn).strip())
-verdict((answer, said, is_kept) != (1050, {"void"}, True), f"the answer is {answer}; {txn} reads {said}; kept: {is_kept}")
+verdict(
+    (answer, said, is_kept) != (1050, {"void"}, True), f"the answer is {answer}; {txn} reads {said}; kept: {is_kept}"
+)

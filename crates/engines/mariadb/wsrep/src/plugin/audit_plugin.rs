@@ -57,7 +57,8 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
         let (thread, event) = unsafe { (Thread::new(thread), &*event) };
         // SAFETY: general events name their command with a C string, unless the server has no name for it.
         let command = || if event.command.is_null() { c"" } else { unsafe { CStr::from_ptr(event.command) } };
-        let is_outdated = (class == GENERAL && event.kind == STATUS).then(|| event.error == NEEDS_PREPARING);
+        let is_outdated =
+            (class == GENERAL && event.kind == STATUS).then_some(event.error == NEEDS_PREPARING);
         let event = match (class, event.kind) {
             (GENERAL, LOG) => {
                 // Under `LOCK TABLES`, no table is unlocked between a procedure's arguments and its first statement.
