@@ -51,6 +51,8 @@ pub struct HeldId {
     has_run_program: bool,
     /// Whether that program has used a table with `autocommit`.
     has_program_looked: bool,
+    /// Whether it has gone on from that to another transaction.
+    is_after_look: bool,
     /// Whether the client's current statement has asked for it.
     was_asked_for: bool,
     /// Whether it is spent at the end of the client's statement, unless that commits.
@@ -199,9 +201,8 @@ impl HeldId {
         self.is_outlived |=
             self.has_lost_work && self.is_for_whole_statement && self.has_run_program && is_over();
         // That transaction may have been the look at a balance that declines the payment, and the next only a note of that.
-        if self.has_program_looked && self.is_for_whole_statement && thread.is_run_by_program() && is_over() {
-            self.cast_doubt();
-        }
+        self.is_after_look |=
+            self.has_program_looked && self.is_for_whole_statement && thread.is_run_by_program() && is_over();
     }
 
     /// Must come before anything else is noted, since a stored program may be about to end the client's transaction.
@@ -216,7 +217,7 @@ impl HeldId {
 
     /// The ID, if it cannot speak for the transaction that is about to commit.
     pub fn outlived(&self) -> Option<TxnId> {
-        self.get().filter(|_| self.is_outlived || self.is_doubtful)
+        self.get().filter(|_| self.is_outlived || self.is_doubtful || self.is_after_look)
     }
 
     /// The transaction has been rolled back. That is a loss if it had written, or has met an error.
@@ -231,7 +232,7 @@ impl HeldId {
     pub fn take(&mut self) -> Option<Reservation> {
         (self.is_outlived, self.is_given_again, self.is_doubtful) = (false, false, false);
         (self.is_for_whole_statement, self.is_for_clients_transaction) = (false, false);
-        self.has_failed = false;
+        (self.has_failed, self.is_after_look) = (false, false);
         self.has_used_table = false;
         self.reservation.take()
     }
@@ -412,6 +413,9 @@ impl HeldId {
             (self.may_client_go_on(), self.may_come_before_payment(ending.has_failed));
         (self.could_write, self.could_transaction_write) = (false, false);
         self.has_program_looked = false;
+        if std::mem::take(&mut self.is_after_look) && self.is_open() {
+            self.cast_doubt();
+        }
         self.was_denied |= ending.is_denied;
         self.was_manual = !ending.is_autocommitting;
         (self.was_asked_for, self.has_lost_work, self.has_run_program) = (false, false, false);
