@@ -10,4 +10,4 @@
 
 **Cost.** A payment that is older than 10,000 failed changes reads `forgotten` too.
 
-**Tests.** A unit test of `VoidChanges`, and `tests/fixed-bugs/old-failed-change-reads-committed.py`, which takes minutes.
+**Tests.** A unit test of `VoidChanges`, and `tests/fixed-bugs/dropped-void-change-reads-committed.py`, which pads the list by hand. `old-failed-change-reads-committed.py` sends all 10,001 changes. Its one run with the fix, on a loaded machine, did not end within 10 minutes.
