@@ -141,6 +141,7 @@ mod tests {
             ("SELECT * FROM t; SELECT f()", Some(0), Some(1)),
             ("SELECT ROUND(n), NOW(), synod_position() FROM t; SELECT d . round(1)", Some(0), Some(1)),
             ("SELECT now ()", Some(0), Some(0)),
+            ("SELECT * FROM t; SELECT * FROM u", Some(0), None),
             ("COMMIT; SELECT * FROM t", Some(1), Some(1)),
             ("SELECT 1; SHOW WARNINGS; CALL p()", Some(2), Some(2)),
             ("SELECT * FROM information_schema.TABLES", Some(0), Some(0)),

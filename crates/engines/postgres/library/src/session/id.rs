@@ -2,7 +2,7 @@
 //!
 //! An ID belongs to the open transaction, or else to the next one that is more than a read. If that ends without a commit of
 //! changed rows, the ID is spent. But the attempt may go on: a procedure can try again, and so can a driver that hides the error.
-//! So the session keeps a spent ID until the client itself lets it go, and names any commit until then as the ID's
+//! So the session keeps a spent ID until the client itself lets it go or is told a write's count, and names any commit until then as the ID's
 //! [sequel](TxnId::sequel). The ID then reads `unclear`, and no client takes the attempt for undone.
 
 use std::cell::Cell;
@@ -10,7 +10,7 @@ use std::cell::Cell;
 use synod_postgres_shared::{IdNote, Lsn};
 use synod_types::TxnId;
 
-use super::own_slot;
+use super::{former_ids, own_slot};
 use crate::ffi::{effects, server, wal};
 use crate::refusal::{Refusal, SqlState};
 use crate::store;
@@ -29,6 +29,8 @@ thread_local! {
     static HELD: Cell<Option<Held>> = const { Cell::new(None) };
     /// Whether the client has ended a transaction in the running request, and the ID has not been asked for since.
     static IS_LET_GO: Cell<bool> = const { Cell::new(false) };
+    /// Whether that request's last answer so far is the count of a write.
+    static IS_COUNTED: Cell<bool> = const { Cell::new(false) };
     /// Whether that request has begun a write or a stored program since any such end.
     static MAY_BE_PAYING: Cell<bool> = const { Cell::new(false) };
     /// Whether that includes a function.
@@ -41,10 +43,13 @@ pub fn get() -> Result<TxnId, Refusal> {
     // A default, a trigger or a procedure that asks is part of the old attempt. Only the client's own query begins a new one.
     let begins_attempt = !MAY_BE_PAYING.get() && effects::runs_query();
     // A block that writes and then asks may be a retry, or the payment of a pool's next user, who needs an ID of its own.
-    // But a write that only stores the ID keeps the old one, by which a lookup can still abort it.
+    // But a write that only stores the ID keeps the old one, by which its client will look for the row.
     let may_be_its_payment = match begins_attempt {
         true => HELD.get().is_some_and(|held| held.is_doubtful),
-        false => server::is_in_block() && !CALLS_FUNCTION.get() && effects::runs_query(),
+        false => {
+            effects::returns_call()
+                || (server::is_in_block() && !CALLS_FUNCTION.get() && effects::runs_query())
+        }
     };
     if is_spent() && may_be_its_payment {
         make_unclear()?;
@@ -91,18 +96,20 @@ pub fn name_commit(is_proof: bool) -> Result<(), Refusal> {
         HELD.set(Some(Held { is_committing: true, ..held }));
         wal::insert_noop(&IdNote { number: held.id.number }.encode());
     } else {
-        wal::insert_noop(&IdNote { number: held.id.sequel().number }.encode());
-        own_slot().finish_commit(wal::reserved());
+        former_ids::add(held.id);
         HELD.set(None);
+        // It may have taken the place of none, if the session is fenced.
+        check_not_fenced()?;
+        wal::insert_noop(&IdNote { number: held.id.sequel().number }.encode());
     }
     Ok(())
 }
 
-/// Returns once any ID that is held reads `unclear` for good.
+/// Returns once any ID that is held can only read `unclear`.
 pub fn make_unclear() -> Result<(), Refusal> {
     if is_held() {
         name_commit(false)?;
-        store::wait_chosen(own_slot().last_commit());
+        former_ids::settle(true);
     }
     Ok(())
 }
@@ -114,10 +121,20 @@ pub fn after_commit(lsn: Lsn, is_spent: bool) {
             own_slot().finish_commit(lsn);
             HELD.set(None);
         }
-        Some(held) if is_spent => HELD.set(Some(Held { is_spent: true, is_doubtful: false, ..held })),
+        Some(_) if is_spent => spend(),
         Some(held) if held.is_doubtful => HELD.set(Some(Held { is_spent: true, ..held })),
         _ => {}
     }
+}
+
+/// A transaction that was more than a read has ended, and has changed nothing.
+pub fn spend() {
+    HELD.set(HELD.get().map(|held| Held { is_spent: true, is_doubtful: false, ..held }));
+}
+
+/// A statement has been answered, by a count that `ends_attempt` if no transaction stays open, or otherwise.
+pub fn note_answer(ends_attempt: bool) {
+    IS_COUNTED.set(ends_attempt);
 }
 
 /// The transaction has failed or been rolled back.
@@ -156,19 +173,27 @@ fn forget_work() {
 /// The client's own statement ends a transaction, or passes the session on.
 pub fn let_go() {
     IS_LET_GO.set(true);
+    // A block that has failed has had its end already.
+    if server::is_in_transaction() {
+        former_ids::end_attempt()
+    } else {
+        former_ids::settle(false)
+    }
     forget_work();
 }
 
 /// The server is ready for the client's next request.
 pub fn end_request() {
     forget_work();
-    if IS_LET_GO.take() && is_spent() {
+    let is_counted = IS_COUNTED.take() && server::is_between_transactions();
+    if (IS_LET_GO.take() || is_counted) && is_spent() {
         release();
     }
 }
 
 /// The session looks `id` up, which would close it if it still held that.
 pub fn before_lookup(id: TxnId) {
+    former_ids::before_lookup(id);
     if HELD.get().is_some_and(|held| held.is_spent && held.id == id) {
         release();
     }
@@ -184,7 +209,7 @@ pub fn release() {
     }
 }
 
-fn fenced() -> Refusal {
+pub fn fenced() -> Refusal {
     let why = "this session's transaction was aborted, because somebody has asked for its outcome";
     Refusal::fatal(SqlState::TERMINATED, why)
 }

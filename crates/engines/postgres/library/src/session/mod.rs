@@ -1,5 +1,7 @@
 //! A client's session: its login, its statements and its transactions.
 
+pub mod batch;
+mod former_ids;
 pub mod functions;
 mod id;
 pub mod late_errors;
@@ -88,9 +90,18 @@ fn begin_work() {
     }
 }
 
-/// A statement is about to run. In a pipeline it may have been received before the last answer left.
+/// A statement is about to run. In a pipeline it may have been received before the last answer left. Can raise an error.
 pub fn before_executing() {
     SLOT.get().inspect(|slot| slot.is_at_work.store(1, SeqCst));
+    strong_reads::before_executing();
+}
+
+/// A message goes to the client.
+pub fn note_message(kind: u8, body: &[u8]) {
+    batch::note_message(kind);
+    if matches!(kind, b'C' | b'E') {
+        work::note_answer(body, kind == b'C');
+    }
 }
 
 /// The server is ready for the client's next request.
@@ -147,4 +158,5 @@ pub fn leave() {
         slot.answering.set(Lsn(0));
     }
     id::release();
+    former_ids::settle(false);
 }
