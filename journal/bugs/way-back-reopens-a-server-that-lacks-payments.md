@@ -8,9 +8,10 @@
 
 **Fix.** It first waits until the relay log is applied, and fails if only one of replication's two threads runs. SQL cannot read `SHOW SLAVE STATUS`, so it goes by the process list. That missed a failure before a `STOP SLAVE`.
 So if no thread runs, it compares the places in `master.info` and `relay-log.info`, and refuses if they differ or cannot be read. It also refuses while replication has not reached the cluster since its start, since a start discards the relay log and the error.
+The client's `source` goes on after an error, so each later statement does nothing unless that check has passed.
 
 **Tried.** `LOAD_FILE` gives `NULL` for those files, but `LOAD DATA` reads them. The replication tables of `performance_schema` were empty. Starting replication again, to see whether it fails, would discard what may be the last copy of the payments.
 
 **Cost.** None for a server that has caught up and whose replication still runs. The script runs after the cluster has stopped, so it cannot know of commits that the server never received, or has discarded at a start before a further `STOP SLAVE`. Letting it catch up is still the operator's step. A script that an earlier release wrote stays as it is.
 
-**Tests.** `tests/fixed-bugs/way-back-passes-a-failed-replication.py`, and the script of this name beside it.
+**Tests.** `tests/fixed-bugs/way-back-passes-a-failed-replication.py`, `way-back-goes-on-after-its-refusal.py`, and the script of this name.

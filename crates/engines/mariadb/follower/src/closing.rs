@@ -159,19 +159,26 @@ impl Closing {
             "IF FIND_IN_SET('{CLOSED}', @@gtid_slave_pos) THEN STOP ALL SLAVES; RESET SLAVE ALL;
     SET GLOBAL gtid_slave_pos = REPLACE(@@gtid_slave_pos, '{CLOSED}', '{REOPENED}'); END IF"
         );
-        // A login that has begun under `tx_read_only` may end after its account is unlocked, and could then never write.
-        let settings = format!("SET @was_closed = @@GLOBAL.tx_read_only;\n{settings};\n{NOTE_NEWEST}");
-        let end_stale = end_noted_sessions("@was_closed");
-        // In quotes, a client does not split a compound statement.
-        let [finish, leave, end_stale, enable] = [caught_up::demand(), leave, end_stale, enable_events()]
-            .map(|it| format!("EXECUTE IMMEDIATE \"{it}\""));
-        let undoing = [
-            vec![SETTINGS.into(), SESSION.into(), finish, leave, settings],
+        let leave = format!("BEGIN NOT ATOMIC {}; {leave}; SET @has_left = TRUE; END", caught_up::demand());
+        let plain = [
+            // A login that has begun under `tx_read_only` may end after its account is unlocked, and could then never write.
+            vec!["SET @was_closed = @@GLOBAL.tx_read_only".into(), settings, NOTE_NEWEST.into()],
             account.unlock(),
             [BEFORE, AFTER].map(|it| format!("DROP PROCEDURE IF EXISTS {it}")).into(),
-            vec![end_stale],
+        ];
+        let opening = [
+            Vec::from_iter(plain.concat().iter().map(|it| it.replace('\\', "\\\\").replace('"', "\\\""))),
+            vec![end_noted_sessions("@was_closed")],
             switch(&scheduler),
-            vec![enable, WAITING_EVENTS.into()],
+            vec![enable_events()],
+        ];
+        // In quotes, a client does not split a compound statement. And it may go on after an error, as `source` does.
+        let if_left = |it| format!("EXECUTE IMMEDIATE IF(@has_left, \"{it}\", 'DO 0')");
+        let undoing = [
+            vec![SETTINGS.into(), SESSION.into(), "SET @has_left = FALSE".into()],
+            vec![format!("EXECUTE IMMEDIATE \"{leave}\"")],
+            opening.concat().into_iter().map(if_left).collect(),
+            vec![WAITING_EVENTS.into()],
         ];
         Ok(Self { account, steps: steps.concat(), reopening: undoing.concat().join(";\n") + ";\n" })
     }
