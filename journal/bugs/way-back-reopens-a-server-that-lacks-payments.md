@@ -14,4 +14,4 @@ The client's `source` goes on after an error, so each later statement does nothi
 
 **Cost.** None for a server that has caught up and whose replication still runs. The script runs after the cluster has stopped, so it cannot know of commits that the server never received, or has discarded at a start before a further `STOP SLAVE`. Letting it catch up is still the operator's step. A script that an earlier release wrote stays as it is.
 
-**Tests.** `tests/fixed-bugs/way-back-passes-a-failed-replication.py`, `way-back-goes-on-after-its-refusal.py`, and the script of this name.
+**Tests.** `tests/fixed-bugs/way-back-passes-a-failed-replication.py`, `way-back-goes-on-after-its-refusal.py`, and the script of this name. Its case `started` passed before that last refusal was written, so no test shows a need for it.
