@@ -11,7 +11,7 @@ It ends its lease, and does not stand for four periods. Its last heartbeat asks 
 If that was in vain, it waits twice as long the next time, since it may have a few clients left.
 
 The first version failed in the simulator (seed 260000000088). The new leader had a hole in its log, and asked the two members beyond the cut for it first, which took 2 s each. By then one of them had taken the lease back.
-A new leader now asks the member whose log it has adopted first.
+A new leader now asks the member whose log it has adopted first. A follower met the same (seed 260000000512), so members that routers cannot reach are asked late.
 
 **Cost.** An added field in one heartbeat. Clients that still reach the old primary wait for up to four periods, if the other store turns out not to be ready. Clients without a router still cannot report the fault.
 

@@ -75,6 +75,8 @@ struct ConsensusView {
     leader: Option<MemberId>,
     /// The member whose log this one has adopted, if it leads.
     source: Option<MemberId>,
+    /// The members that its routers cannot reach.
+    complained_of: Vec<MemberId>,
     /// Every other member, with the address of its log node.
     peers: Vec<(MemberId, String)>,
     /// How far the stores have got.
@@ -174,6 +176,7 @@ impl<H: Host> History<H> {
             chosen: core.base().clone(),
             leader: core.leader(),
             source: core.source_of_log(),
+            complained_of: core.complained_of(),
             peers,
             retention: core.retention(),
             in_stores: core.in_stores(),
@@ -304,13 +307,15 @@ impl<H: Host> Shared<H> {
     }
 
     /// The other members, in the order in which to ask them. The leader comes late, since it has the
-    /// least time to spare. Those that were silent come last, since each costs seconds of waiting. A new leader
-    /// begins with the source of its log, since writes may be waiting for its store.
+    /// least time to spare. Those that were silent come last, since each costs seconds of waiting, and just
+    /// before them those that routers cannot reach. A new leader begins with the source of its log, since writes
+    /// may be waiting for its store.
     fn peers(&self) -> Vec<(MemberId, String)> {
         let consensus = self.consensus.borrow();
         let (mut peers, silent) = (consensus.peers.clone(), self.silent.lock());
         peers.sort_by_key(|&(id, _)| {
-            (silent.contains(&id), Some(id) != consensus.source, Some(id) == consensus.leader)
+            let is_doubtful = consensus.complained_of.contains(&id);
+            (silent.contains(&id), is_doubtful, Some(id) != consensus.source, Some(id) == consensus.leader)
         });
         peers
     }

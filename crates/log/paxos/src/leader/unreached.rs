@@ -58,6 +58,11 @@ impl Core {
         self.leading().into_iter().flat_map(|leader| leader.unreached.members(now)).collect()
     }
 
+    /// The members that this node's own routers cannot reach. It may well be cut off from them too.
+    pub fn complained_of(&self) -> Vec<MemberId> {
+        self.local.health.complaints.against.keys().copied().collect()
+    }
+
     /// Whether this node leads, and clients cannot reach its primary.
     pub fn is_out_of_reach(&self, now: Time) -> bool {
         self.leading().is_some_and(|leader| leader.unreached.keeps_clients_from(self.local.member(), now))
