@@ -3,6 +3,7 @@
 use std::ffi::{CStr, c_int, c_void};
 
 use super::{pg, server, wal};
+use crate::session::batch;
 use crate::session::work::{self, Deed};
 
 /// The OIDs of `pg_notify`, and of each form of `setval` and `pg_logical_emit_message`. Their names in the headers vary by version.
@@ -28,7 +29,7 @@ unsafe extern "C" fn on_access(
     part: c_int,
     details: *mut c_void,
 ) {
-    // SAFETY: the arguments are passed on as they came. The catalogs may be read here, and the name is a copy.
+    // SAFETY: the arguments are passed on as they came. The catalogs may be read here.
     unsafe {
         { NEXT_ACCESS }.inspect(|next| next(access, class, object, part, details));
         if access != pg::OAT_FUNCTION_EXECUTE {
@@ -39,22 +40,33 @@ unsafe extern "C" fn on_access(
         } else if FUNCTIONS_OF_FLUSHED_WAL.contains(&object) && !server::is_in_recovery() {
             // A commit is acknowledged once it is chosen, which is before this server writes it.
             wal::flush(wal::reserved());
-        } else if object >= pg::FirstNormalObjectId {
-            let name = pg::get_func_name(object);
-            if name.is_null() {
-                return;
-            }
-            let starts_with = |start: &str| CStr::from_ptr(name).to_bytes().starts_with(start.as_bytes());
-            let (is_synods, is_dblink) = (starts_with("synod_"), starts_with("dblink"));
-            pg::pfree(name.cast());
-            if !is_synods {
-                work::note_function(pg::func_volatile(object) as u8 == VOLATILE);
-            }
-            if is_dblink {
+        } else if let Some(function) = users_function(object) {
+            work::note_function(function.may_write);
+            if function.is_dblink {
                 // The other server commits by itself.
                 server::or_raise(work::before_early_effect());
             }
         }
+    }
+}
+
+pub(super) struct Function {
+    pub may_write: bool,
+    is_dblink: bool,
+}
+
+/// Gives `None` for one that is built in or Synod's. The catalogs must be readable.
+pub(super) unsafe fn users_function(oid: pg::Oid) -> Option<Function> {
+    if oid < pg::FirstNormalObjectId {
+        return None;
+    }
+    // SAFETY: the name is a copy, or a null pointer.
+    unsafe {
+        let name = std::ptr::NonNull::new(pg::get_func_name(oid))?.as_ptr();
+        let starts_with = |start: &str| CStr::from_ptr(name).to_bytes().starts_with(start.as_bytes());
+        let (is_synods, is_dblink) = (starts_with("synod_"), starts_with("dblink"));
+        pg::pfree(name.cast());
+        (!is_synods).then(|| Function { may_write: pg::func_volatile(oid) as u8 == VOLATILE, is_dblink })
     }
 }
 
@@ -74,9 +86,11 @@ pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
         }
         match (*node).type_ {
             pg::T_TransactionStmt => match (*node.cast::<pg::TransactionStmt>()).kind {
-                pg::TRANS_STMT_COMMIT | pg::TRANS_STMT_ROLLBACK | pg::TRANS_STMT_PREPARE => {
+                pg::TRANS_STMT_COMMIT => {
+                    server::or_raise(work::before_own_commit());
                     work::note(Deed::Ends)
                 }
+                pg::TRANS_STMT_ROLLBACK | pg::TRANS_STMT_PREPARE => work::note(Deed::Ends),
                 pg::TRANS_STMT_COMMIT_PREPARED | pg::TRANS_STMT_ROLLBACK_PREPARED => acts_early(),
                 _ => {}
             },
@@ -126,10 +140,17 @@ pub(super) unsafe fn before_query(query: &pg::QueryDesc, flags: c_int) {
     unsafe {
         let plan = &*query.plannedstmt;
         let is_read = query.operation == pg::CMD_SELECT && !plan.hasModifyingCTE && plan.rowMarks.is_null();
-        if is_read || flags & pg::EXEC_FLAG_EXPLAIN_ONLY as c_int != 0 {
+        let is_run = flags & pg::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0;
+        if is_run && super::folded::names_writer(plan) {
+            work::note_function(true);
+        }
+        if is_read || !is_run {
             return;
         }
         work::note(Deed::Writes);
+        if batch::is_possible() && !query.sourceText.is_null() {
+            batch::note_write(CStr::from_ptr(query.sourceText).to_bytes());
+        }
         let speculates = |node: *mut pg::Plan| {
             node.as_ref().is_some_and(|it| it.type_ == pg::T_ModifyTable)
                 && (*node.cast::<pg::ModifyTable>()).onConflictAction != pg::ONCONFLICT_NONE
@@ -231,6 +252,22 @@ pub fn is_between_steps() -> bool {
 pub fn runs_statement() -> bool {
     // SAFETY: it is a plain variable.
     unsafe { !pg::ActivePortal.is_null() }
+}
+
+/// Whether the running call of a Synod function is a column of what the client's own write returns.
+pub fn returns_call() -> bool {
+    // SAFETY: the active portal and its plans are alive, and a node's tag says which structure it is.
+    unsafe {
+        pg::ActivePortal
+            .as_ref()
+            .into_iter()
+            .flat_map(|portal| pg::items::<pg::PlannedStmt>(portal.stmts))
+            .map(|plan| (*plan).planTree)
+            .filter(|node| node.as_ref().is_some_and(|it| it.type_ == pg::T_ModifyTable))
+            .flat_map(|write| pg::items::<pg::List>((*write.cast::<pg::ModifyTable>()).returningLists))
+            .flat_map(|columns| pg::items::<pg::TargetEntry>(columns))
+            .any(|column| (*column).expr.cast() == super::sql::running_call())
+    }
 }
 
 /// Whether the running statement is a plain query.

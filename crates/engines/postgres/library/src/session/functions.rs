@@ -1,7 +1,7 @@
 //! Synod's SQL functions.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use synod_postgres_shared::{Answer, Call, Door, Lsn, NoExtent};
 use synod_types::{Outcome, Position, TxnId};
@@ -9,13 +9,18 @@ use synod_types::{Outcome, Position, TxnId};
 use super::{DOOR, id, transaction, visibility};
 use crate::ffi::{server, snapshot, wal};
 use crate::refusal::{Refusal, SqlState};
-use crate::store;
+use crate::{gate, store};
+
+/// The store keeps a wait's time limit. One that is paused or has no majority does not, and is given up on this much later.
+const STORES_SLACK: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// Whether the open transaction keeps a snapshot that lacks a position for which it has waited.
     static IS_BEHIND: Cell<bool> = const { Cell::new(false) };
     /// What it has waited for under a snapshot that may lack it. A `STABLE` caller, however far out, goes on to read from its own.
     static WAITED_FOR: Cell<Option<Position>> = const { Cell::new(None) };
+    /// A snapshot that is known to have that position, so that the store need not be asked about later ones.
+    static HAS_IT: Cell<Option<snapshot::Age>> = const { Cell::new(None) };
 }
 
 /// `synod_role()`
@@ -41,8 +46,11 @@ pub fn txn_status(id: &[u8]) -> Result<Outcome, Refusal> {
         Refusal::error(SqlState::BAD_ARGUMENT, "synod_txn_status takes an ID such as '21-4711'")
     })?;
     id::before_lookup(id);
-    let Answer::Outcome(outcome) = store::call(Call::Outcome { id, asker: server::ordinary_user() })? else {
-        unreachable!("the store answers what it is asked")
+    let deadline = Instant::now() + Call::OUTCOME_WAIT + STORES_SLACK;
+    let outcome = match store::call(Call::Outcome { id, asker: server::ordinary_user() }, Some(deadline))? {
+        Some(Answer::Outcome(outcome)) => outcome,
+        Some(Answer::Position(_)) => unreachable!("the store answers what it is asked"),
+        None => Outcome::Pending,
     };
     if outcome == Outcome::Committed {
         visibility::wait_for_commits(store::memory().proposed());
@@ -58,7 +66,7 @@ pub fn last_commit() -> Result<Position, Refusal> {
         return Ok(Position(0));
     }
     store::wait_chosen(lsn);
-    position_from(Call::PositionOf(lsn))
+    position_from(Call::PositionOf(lsn), None)
 }
 
 fn extent_of(shows: impl Fn(u32) -> bool, is_on_primary: bool) -> Result<Lsn, NoExtent> {
@@ -81,6 +89,10 @@ pub fn can_tell_position(query: &[u8], shows: &dyn Fn(u32) -> bool) -> bool {
 
 /// `synod_position()`: the statement's snapshot shows every commit up to it, and none beyond.
 pub fn position() -> Result<Position, Refusal> {
+    position_within(None)
+}
+
+fn position_within(deadline: Option<Instant>) -> Result<Position, Refusal> {
     let is_on_primary = is_on_primary()?;
     let why = "there is no snapshot here; call synod_position in a query";
     let shows = snapshot::shows().ok_or_else(|| Refusal::error(SqlState::NOT_READY, why))?;
@@ -94,10 +106,10 @@ pub fn position() -> Result<Position, Refusal> {
             "this snapshot was taken while one commit overtook another, so it has no position; try the transaction again",
         ),
     })?;
-    if is_on_primary {
-        store::wait_chosen(extent);
+    if is_on_primary && !store::wait_chosen_by(extent, deadline) {
+        return Err(timed_out());
     }
-    position_from(Call::PositionBy(extent))
+    position_from(Call::PositionBy(extent), deadline)
 }
 
 /// `synod_wait(position, ms)`: the session's next statement sees every commit up to the result.
@@ -110,39 +122,60 @@ pub fn wait(position: i64, milliseconds: i64) -> Result<Position, Refusal> {
         let why = "this transaction has its snapshot already; call synod_wait before BEGIN";
         return Err(Refusal::error(SqlState::NOT_SUPPORTED, why));
     }
+    let limit = Duration::from_millis(milliseconds);
+    let deadline = Instant::now().checked_add(limit + STORES_SLACK);
     // Even with no `BEGIN`, a pipeline or a function can go on to read from this statement's snapshot.
     let is_kept = server::is_above_read_committed();
     // A replica's store learns late how far its server has come, and the result must not fall below what a snapshot has reported.
-    let seen = if is_kept || !is_on_primary { self::position().unwrap_or(Position(0)) } else { Position(0) };
+    let seen = if is_kept || !is_on_primary {
+        position_within(deadline).unwrap_or(Position(0))
+    } else {
+        Position(0)
+    };
     if is_kept && seen >= Position(position) {
         return Ok(seen);
     }
-    let reached =
-        position_from(Call::Reach(Position(position), Duration::from_millis(milliseconds)))?.max(seen);
-    if reached < Position(position) {
-        return Err(Refusal::error(
-            SqlState::TIMED_OUT,
-            format!("this member has not reached position {position}"),
-        ));
-    }
+    let reached = match store::call(Call::Reach(Position(position), limit), deadline)? {
+        Some(Answer::Position(reached)) => Some(reached.max(seen)),
+        _ => None,
+    };
+    let Some(reached) = reached.filter(|&it| it >= Position(position)) else {
+        if snapshot::is_lone_call() {
+            gate::excuse_error();
+        }
+        return Err(timed_out());
+    };
     visibility::wait_for_commits(store::memory().proposed());
     snapshot::refresh_definitions();
     IS_BEHIND.set(is_kept);
     if seen < Position(position) {
         WAITED_FOR.set(WAITED_FOR.get().max(Some(Position(position))));
+        HAS_IT.set(None);
     }
     Ok(reached)
 }
 
 /// Fails if the statement that begins would miss a commit that [`wait`] has promised it.
-pub fn check_not_behind() -> Result<(), Refusal> {
+pub fn check_not_behind(reads_table: bool) -> Result<(), Refusal> {
     let why = "this transaction took its snapshot before it waited; send synod_wait as a request of its own";
-    let lacks = |wanted| position().is_ok_and(|it| it < wanted);
-    if IS_BEHIND.get() || WAITED_FOR.get().is_some_and(lacks) {
+    if IS_BEHIND.get() || (reads_table && WAITED_FOR.get().is_some_and(lacks)) {
         Err(Refusal::error(SqlState::NOT_SUPPORTED, why))
     } else {
         Ok(())
     }
+}
+
+/// Whether the statement's snapshot is known to lack `wanted`.
+fn lacks(wanted: Position) -> bool {
+    let age = snapshot::Age::now();
+    if age.zip(HAS_IT.get()).is_some_and(|(age, known)| age.covers(known)) {
+        return false;
+    }
+    let Ok(position) = position() else { return false };
+    if position >= wanted {
+        HAS_IT.set(age);
+    }
+    position < wanted
 }
 
 /// The transaction has ended, and so has its snapshot.
@@ -157,9 +190,15 @@ fn is_on_primary() -> Result<bool, Refusal> {
     DOOR.get().map(|door| door == Door::Primary).ok_or_else(|| Refusal::error(SqlState::NOT_READY, why))
 }
 
-fn position_from(call: Call) -> Result<Position, Refusal> {
-    match store::call(call)? {
-        Answer::Position(position) => Ok(position),
-        Answer::Outcome(_) => unreachable!("the store answers what it is asked"),
+/// It does not name the position, which may have been read from rows that are not chosen.
+fn timed_out() -> Refusal {
+    Refusal::error(SqlState::TIMED_OUT, "this member has not reached that position in time")
+}
+
+fn position_from(call: Call, deadline: Option<Instant>) -> Result<Position, Refusal> {
+    match store::call(call, deadline)? {
+        Some(Answer::Position(position)) => Ok(position),
+        Some(Answer::Outcome(_)) => unreachable!("the store answers what it is asked"),
+        None => Err(timed_out()),
     }
 }

@@ -5,13 +5,10 @@
 
 use std::cell::Cell;
 
-use super::id;
+use super::{batch, former_ids, id};
 use crate::ffi::effects::{self, Rows};
 use crate::ffi::server;
 use crate::refusal::Refusal;
-
-/// With more statements than this and no `COMMIT`, a transaction may be just the first part of a batch. pgJDBC cuts one after about 255.
-const MOST_BOUND: u32 = 16;
 
 thread_local! {
     /// Whether it spends the session's ID even if it changes nothing.
@@ -19,7 +16,8 @@ thread_local! {
     static CALLS_WRITER: Cell<bool> = const { Cell::new(false) };
     static HAS_OTHER_EFFECT: Cell<bool> = const { Cell::new(false) };
     static HAS_EARLY_EFFECT: Cell<bool> = const { Cell::new(false) };
-    static BOUND: Cell<u32> = const { Cell::new(0) };
+    /// Whether it is no mere step before a payment.
+    static IS_LAST_OF_ATTEMPT: Cell<bool> = const { Cell::new(false) };
     static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) };
     static HAS_SPECULATED: Cell<bool> = const { Cell::new(false) };
     /// How many rows it had changed after a `DISCARD`, if all of them until then were that statement's.
@@ -49,7 +47,7 @@ pub fn note(deed: Deed) {
         }
         Deed::Ends => {
             id::let_go();
-            BOUND.set(0);
+            batch::end();
             &SPENDS_ID
         }
         Deed::OtherEffect => &HAS_OTHER_EFFECT,
@@ -65,9 +63,18 @@ pub fn note_reset() {
     SPENDS_ID.set(SPENDS_ID.get() || id::is_held());
 }
 
-/// A statement of the extended protocol has been bound.
-pub fn note_bound() {
-    BOUND.set(BOUND.get().saturating_add(1));
+/// The client is told that its statement has succeeded, with this `tag`, or that it has failed.
+///
+/// A write's count shows the client its whole effect, so no driver tries it again. It spends the ID even if a rule has left nothing to run.
+pub fn note_answer(tag: &[u8], is_success: bool) {
+    let verbs: [&[u8]; 4] = [b"INSERT ", b"UPDATE ", b"DELETE ", b"MERGE "];
+    let is_write = is_success && verbs.iter().any(|verb| tag.starts_with(verb));
+    id::note_answer(is_write && !batch::is_possible());
+    match (is_write, server::is_in_transaction()) {
+        (true, true) => note(Deed::Writes),
+        (true, false) => id::spend(),
+        (false, _) => {}
+    }
 }
 
 /// A statement will call a function that is neither built in nor Synod's, and so may be the retry of a payment.
@@ -89,17 +96,27 @@ pub fn discard(run: impl FnOnce()) {
 /// The transaction will take effect before its commit record is written, so any ID is made `unclear` first.
 pub fn before_early_effect() -> Result<(), Refusal> {
     HAS_EARLY_EFFECT.set(true);
-    id::make_unclear()
+    id::make_unclear()?;
+    if server::is_in_block() { Ok(()) } else { before_own_commit() }
 }
 
-/// The same goes for an ID that it is given later.
+/// The client's `COMMIT` begins, or a statement that needs none. Another server may commit before this one is asked.
+pub fn before_own_commit() -> Result<(), Refusal> {
+    if HAS_EARLY_EFFECT.get() { former_ids::before_effect() } else { Ok(()) }
+}
+
+pub fn has_early_effect() -> bool {
+    HAS_EARLY_EFFECT.get()
+}
+
+/// Such a transaction also makes `unclear` an ID that it is given later.
 pub fn after_asking() -> Result<(), Refusal> {
-    if HAS_EARLY_EFFECT.get() { id::make_unclear() } else { Ok(()) }
+    if HAS_EARLY_EFFECT.get() { before_early_effect() } else { Ok(()) }
 }
 
 /// Whether the transaction, which is about to end well, writes a record of that. It is made to if an ID must tell of its effect.
 pub fn needs_record() -> bool {
-    if HAS_OTHER_EFFECT.get() && id::is_held() {
+    if HAS_OTHER_EFFECT.get() && (id::is_held() || former_ids::has_any()) {
         effects::take_xid();
     }
     server::has_xid()
@@ -107,9 +124,10 @@ pub fn needs_record() -> bool {
 
 /// Names the record with which the transaction is about to commit, or else to be prepared, unless it has no effect.
 pub fn name(commits: bool) -> Result<(), Refusal> {
-    if !id::is_held() {
+    if !id::is_held() && !former_ids::has_any() {
         return Ok(());
     }
+    former_ids::before_effect()?;
     // A read that only steps a sequence commits too, and leaves the ID to the next transaction.
     SPENDS_ID.set(SPENDS_ID.get() || server::count_writes() > 0);
     let Rows { all, in_pairs } = effects::changed_rows().expect("its savepoints have ended");
@@ -118,12 +136,20 @@ pub fn name(commits: bool) -> Result<(), Refusal> {
         return Ok(());
     }
     let doubtful = if HAS_SPECULATED.get() { in_pairs } else { 0 };
-    let is_whole = commits && !effects::is_between_steps() && BOUND.get() <= MOST_BOUND;
-    id::name_commit(changed > doubtful && is_whole && !effects::may_be_only_scratch())
+    let is_whole = commits && !effects::is_between_steps() && !batch::is_likely();
+    let is_scratch = effects::may_be_only_scratch();
+    // Anything else may be only a check before the payment, or a part of it.
+    if !is_scratch && !batch::is_likely() && (changed > 0 || !CALLS_WRITER.get()) {
+        IS_LAST_OF_ATTEMPT.set(true);
+    }
+    if id::is_held() { id::name_commit(changed > doubtful && is_whole && !is_scratch) } else { Ok(()) }
 }
 
 /// The transaction has ended. Returns whether that spends the ID.
-pub fn end() -> bool {
+pub fn end(has_failed: bool) -> bool {
+    if (IS_LAST_OF_ATTEMPT.take() || (HAS_EARLY_EFFECT.get() && !CALLS_WRITER.get())) && !has_failed {
+        former_ids::end_attempt();
+    }
     if CALLS_WRITER.take() {
         id::cast_doubt();
     }
@@ -131,6 +157,6 @@ pub fn end() -> bool {
         flag.set(false);
     }
     DISCARDED.set(0);
-    BOUND.set(0);
+    batch::end();
     SPENDS_ID.take()
 }
