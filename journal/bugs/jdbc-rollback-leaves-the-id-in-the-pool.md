@@ -6,7 +6,7 @@
 
 **Cause.** Connector/J sends no `ROLLBACK` unless the server says that a transaction is open.
 
-**Fix.** `SET autocommit = 1` makes such an ID doubtful. A pool that keeps autocommit off sends nothing at all: `tests/fixed-bugs/manual-pool-shares-an-id.py`. Saying that a transaction is open would mend that, and was not tried. It would have pools spend the ID that the recipe of one round trip has fetched ahead.
+**Fix.** `SET autocommit = 1` makes such an ID doubtful. A pool that keeps autocommit off sends nothing at all: `tests/fixed-bugs/manual-pool-shares-an-id.py`. [A later fix](manual-pool-shares-an-id.md) says that a transaction is open. A pool then spends an ID that was fetched ahead, so the recipe of one round trip keeps its connection.
 
 **Cost.** A client that takes an ID, turns autocommit on and then pays reads `unclear`.
 
