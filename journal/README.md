@@ -172,6 +172,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [testing-the-fixes](testing-the-fixes.md): the attempts to break each kind of fix since then
 - [leads](leads.md): what came of the suspicions that the testers had no time for
 - [outside-contenders](outside-contenders.md): more kinds of request in the outside check, and what became of its excuses
+- [outside-excuses](outside-excuses.md): the excuses by which the outside check can still miss a broken promise
 - [promises-at-bc67e875](promises-at-bc67e875.md): a verdict for each promise after the first fixes
 - [scenario-runs](scenario-runs.md): every run of the timed scenarios since da5c29de
 - [outside-runs](outside-runs.md): the earlier runs of the outside check, and what broke

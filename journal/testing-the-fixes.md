@@ -96,9 +96,22 @@ It found seven bugs, of which the fixes had caused or worsened four.
 
 Sixteen failing `RENAME`s, 24 builds of an index on a virtual column, and 24 sequences of IDs all held. It found nine bugs, of which the fixes had caused six.
 
-## What was taken back, and what has only been read
+## A third hour of fresh testers
+
+Three testers had 9ec97122. Of their 19 finds, 97bbc832 has all but one: a refused options file held back PostgreSQL's certificate.
+
+**The core and the upgrade.** No commit was lost, and no members differed, in 311 random faults beside 50,824 payments on the three engines, with mixed builds and on PostgreSQL 15, 17 and 18.
+430 random table definitions raised no false mismatch of columns. It found three bugs, each of a power cut that tears a page on PostgreSQL.
+Its scripts tear the page themselves, since `Rig.cut_power(torn=True)` did not on that kernel. Tests that rely on it may tear less than they think.
+
+**The record against the promises.** Its own checker and the outside check played 443 faults beside 218,785 acknowledged writes and 729,653 reads. No write was lost, no refused one applied, and no read stale. None of its own 63,610 lookups was wrong.
+1,657 schema changes took effect once or not at all, as their IDs said. It found four bugs on MariaDB, two of them among 246 kills at chosen file operations. It also went through [the outside check's excuses](outside-excuses.md).
+
+**The operator's tools and the connectors.** Renewals and revocations cost none of 280 payments, and each of 160 tries with an old key failed. All 146 restores that succeeded beside 87 kills of `create` and `prune` were exact, and five failed aloud.
+A replay of `synod tail` gave exactly the rows after 95,539 payments and 18 faults. Django and `psycopg_pool` made each of 42,471 payments once through 97 faults, and 86 of 86 finished `pg_dump`s added up.
+It found twelve bugs. Buckets, rolling upgrades and PostgreSQL's cut-over were not tried.
+
+## What was taken back
 
 The merge 981176be chose a rebuild's donors more carefully, refused writes beside the log, and had `verify` compare eight settings. It was reverted, since its refusal of `LOCK TABLES` in `mysql` broke a fault test in `holdups`.
-By reading, it would also raise a false alarm during a rolling upgrade, could hold a repair up without a limit, and could still copy a donor that it had failed to compare.
-
-Nobody has tried to break the fixes of keys and of ignored options. By reading, `fleet export` refuses a machine's own share once a member has left that machine.
+By reading, it would also raise a false alarm during a rolling upgrade, could hold a repair up without a limit, and could still copy a donor that it had failed to compare. Those fixes have since been made anew, and no tester has had them yet.
