@@ -174,6 +174,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [outside-contenders](outside-contenders.md): more kinds of request in the outside check, and what became of its excuses
 - [outside-excuses](outside-excuses.md): the excuses by which the outside check can still miss a broken promise
 - [promises-at-bc67e875](promises-at-bc67e875.md): a verdict for each promise after the first fixes
+- [promises-restored](promises-restored.md): what the manual had stopped promising since 0f3f3aec, and what it promises again
 - [scenario-runs](scenario-runs.md): every run of the timed scenarios since da5c29de
 - [outside-runs](outside-runs.md): the earlier runs of the outside check, and what broke
 - [outside-postgres](outside-postgres.md): one judge for three engines, and that it catches planted bugs
