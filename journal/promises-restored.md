@@ -7,7 +7,7 @@
 The tests that are named here were read, and not run again, unless a row says *ran*. What ran used a build of 96ad592f, on two cores of a loaded machine:
 
 - `synod-faults run --seed 2 --episodes 3` on each engine. Every verdict held.
-- `synod-faults stories --seed 1` on the row store, with 29 faults. Every check held.
+- `synod-faults stories --seed 1`, with 29 faults on the row store, and 11 each on MariaDB and PostgreSQL. Every check held.
 - A probe of three row stores, which was not kept.
 
 | Dropped | Now | Evidence |
@@ -43,5 +43,4 @@ The tests that are named here were read, and not run again, unless a row says *r
 
 - **Each open bug has a test that is expected to fail.** That is still not so. The known issues mark those that have none, and five of the new lines are among them.
 - **The recovery from a sick primary** needs eight quiet cores, so it was not measured again. Nor was `no-better-primary` run on real processes.
-- **The stories** ran only on the row store.
 - **The times of guarantee 17** have been missed on overloaded machines, as the known issues say.
