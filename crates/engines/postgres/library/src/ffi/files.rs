@@ -74,6 +74,9 @@ interpose!(posix_fallocate, posix_fallocate64 = c"posix_fallocate" (file: c_int,
 
 interpose!(fsync = c"fsync" (file: c_int) -> c_int, |sync| {
     super::interposed::before_sync();
+    if pg::MyBackendType == pg::B_CHECKPOINTER {
+        super::redo::keep_wal_for_replay();
+    }
     let with_notes = || pages::with_file(file, |file| noting::sync(file, || result_of(sync())));
     (pg::MyBackendType == pg::B_CHECKPOINTER).then(with_notes).flatten().map_or_else(sync, status_of)
 });

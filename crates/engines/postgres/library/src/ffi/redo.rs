@@ -3,6 +3,7 @@
 //! A stock server makes a checkpoint as it stops, and so seldom replays anything twice. A member does that at every start.
 
 use std::ffi::{CStr, c_int, c_void};
+use std::sync::OnceLock;
 
 use synod_postgres_shared::{Lsn, PAGE_BYTES};
 
@@ -11,6 +12,7 @@ use crate::refusal::SqlState;
 use crate::store;
 
 static mut NEXT_CONTROL_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
+static mut NEXT_CONTROL_CLEANUP: Option<unsafe extern "C" fn()> = None;
 static mut NEXT_DATABASE_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_HEAP_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_HEAP2_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
@@ -20,18 +22,21 @@ pub(super) fn install() {
     unsafe {
         let kinds = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>();
         NEXT_CONTROL_REDO = (*kinds.add(pg::RM_XLOG_ID as usize)).rm_redo.replace(on_control_redo);
+        NEXT_CONTROL_CLEANUP = (*kinds.add(pg::RM_XLOG_ID as usize)).rm_cleanup.replace(on_end_of_replay);
         NEXT_DATABASE_REDO = (*kinds.add(pg::RM_DBASE_ID as usize)).rm_redo.replace(on_database_redo);
         NEXT_HEAP_REDO = (*kinds.add(pg::RM_HEAP_ID as usize)).rm_redo.replace(on_heap_redo);
         NEXT_HEAP2_REDO = (*kinds.add(pg::RM_HEAP2_ID as usize)).rm_redo.replace(on_heap2_redo);
     }
 }
 
-/// The server's copy of the control file, in shared memory.
+/// The server's copy of the control file, in shared memory. Only the postmaster's first call takes a lock.
 fn control_file() -> *mut pg::ControlFileData {
+    static FOUND: OnceLock<usize> = OnceLock::new();
     // SAFETY: the piece is only looked up, by the name and size that the server gave it.
-    unsafe {
-        pg::ShmemInitStruct(c"Control File".as_ptr(), size_of::<pg::ControlFileData>(), &mut false).cast()
-    }
+    let find = || unsafe {
+        pg::ShmemInitStruct(c"Control File".as_ptr(), size_of::<pg::ControlFileData>(), &mut false) as usize
+    };
+    *FOUND.get_or_init(find) as _
 }
 
 /// Has a former primary replay all its own WAL before it calls itself consistent. Called before recovery begins.
@@ -45,6 +50,31 @@ pub(super) fn forget_promotion() {
         if (*control).state == pg::DB_IN_PRODUCTION {
             (*control).minRecoveryPoint = 0;
         }
+    }
+}
+
+/// A promoted server would log whole pages only from its own last restart point on. Other members may replay from a later one,
+/// and need an image before each change too, or else cannot mend a torn page.
+unsafe extern "C" fn on_end_of_replay() {
+    // SAFETY: the next function is called as the server would call it.
+    unsafe { { NEXT_CONTROL_CLEANUP }.inspect(|next| next()) };
+    wal::log_whole_pages_anew();
+}
+
+/// Keeps the checkpointer from removing WAL that the next start would replay. It calls this before each sync.
+///
+/// It removes what lies before its private copy of the point for whole pages, right after it has synced the control file. If it
+/// inserts a record amid a restart point, as for `archive_timeout`, that copy moves on to the promotion.
+pub(super) fn keep_wal_for_replay() {
+    const ALL: c_int = c_int::MAX;
+    static mut CONFIGURED: c_int = ALL;
+    // SAFETY: only this process changes that field, and the setting is its own variable.
+    unsafe {
+        let is_ahead = pg::GetRedoRecPtr() > (*control_file()).checkPointCopy.redo;
+        if pg::wal_keep_size_mb != ALL {
+            CONFIGURED = pg::wal_keep_size_mb;
+        }
+        pg::wal_keep_size_mb = if is_ahead { ALL } else { CONFIGURED };
     }
 }
 

@@ -1,6 +1,7 @@
-//! Calls about the WAL, and the one private layout that the library relies on.
+//! Calls about the WAL, and the private layout that the library relies on.
 //!
 //! The server keeps its eight insertion locks, and then its WAL buffers, at the end of one named piece of shared memory.
+//! That begins with the state of insertions.
 //! [`find_buffers`] checks that at each start, and the store's trial checks that the server really writes from there.
 
 use std::ffi::c_void;
@@ -22,7 +23,19 @@ const INSERTION_LOCK_BYTES: usize = 128;
 /// The first lock is sought within so many such places after the earliest at which it could lie.
 const PLACES_SEARCHED: usize = 32;
 
+/// The server's `XLogCtlInsert`.
+#[repr(C)]
+struct Insertions {
+    _positions: [u64; 3],
+    _padding: [u8; 128],
+    /// A change to a page that is no newer than this logs the whole page.
+    images_up_to: u64,
+    _backups: [u64; 2],
+    first_lock: usize,
+}
+
 struct Layout {
+    insertions: usize,
     first_lock: usize,
     buffers: Range<usize>,
 }
@@ -56,14 +69,25 @@ pub(super) fn find_buffers() -> Result<(), Refusal> {
     let first_buffer = locks_end.next_multiple_of(PAGE_BYTES as usize);
     let buffers = first_buffer..first_buffer + pages * PAGE_BYTES as usize;
     let are_in_a_row = locks.into_iter().eq((first_lock..locks_end).step_by(INSERTION_LOCK_BYTES));
-    if !is_found || !are_in_a_row || buffers.end > start + size {
+    // SAFETY: the piece is aligned, and far longer than that.
+    let names_locks = unsafe { (*(start as *const Insertions)).first_lock } == first_lock;
+    if !is_found || !are_in_a_row || !names_locks || buffers.end > start + size {
         return Err(Refusal::unfit("it lays out its WAL buffers in an unknown way"));
     }
     assert!(
-        LAYOUT.set(Layout { first_lock, buffers }).is_ok(),
+        LAYOUT.set(Layout { insertions: start, first_lock, buffers }).is_ok(),
         "a server that crashes is not restarted in place"
     );
     Ok(())
+}
+
+/// Has the first change to each page that replay has left log all of that page. Called as replay ends.
+///
+/// The server's other copy of this point stays that of its own restart point, which may still be running.
+pub(super) fn log_whole_pages_anew() {
+    let insertions = LAYOUT.get().expect("the server has started").insertions as *mut Insertions;
+    // SAFETY: nothing is inserted yet. A restart point that begins now sets it to the last checkpoint, which is late enough too.
+    unsafe { (&raw mut (*insertions).images_up_to).write_volatile(replayed().0) }
 }
 
 /// Whether the server has got as far as [`find_buffers`].
