@@ -1,16 +1,19 @@
 //! The folder that a server gets its settings from. Only the server's account and the store can enter it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use parking_lot::Mutex;
 use synod_config::{Config, TlsFiles};
-use synod_net::{Certificate, sql_certificate};
+use synod_net::{Certificate, Credentials, sql_certificate};
 use synod_postgres_shared::{Inheritance, STORE_ROLE, probe};
+use synod_types::Identity;
 
 use super::account::pass_on;
 use super::{Account, Programs};
@@ -39,6 +42,28 @@ default_text_search_config = 'pg_catalog.english'
 wal_writer_delay = 10ms
 wal_init_zero = off
 ";
+
+/// What this process has last accepted of each file. The server is started anew at each change of role, and must not end up with
+/// less than it had.
+struct Accepted<T>(Mutex<BTreeMap<PathBuf, T>>);
+
+static OPTIONS: Accepted<Vec<u8>> = Accepted(Mutex::new(BTreeMap::new()));
+static CERTIFICATES: Accepted<Certificate> = Accepted(Mutex::new(BTreeMap::new()));
+
+impl<T: Clone> Accepted<T> {
+    /// What `file` has `now`, unless that is refused and it had something else before.
+    fn or_last(&self, file: &Path, now: Result<T, Error>) -> Result<T, Error> {
+        let mut accepted = self.0.lock();
+        match now {
+            Ok(now) => drop(accepted.insert(file.into(), now)),
+            Err(error) if accepted.contains_key(file) => {
+                tracing::warn!("PostgreSQL keeps what it had of {}: {error}", file.display());
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(accepted[file].clone())
+    }
+}
 
 pub struct RunFolder {
     folder: OpenFolder,
@@ -85,7 +110,10 @@ impl RunFolder {
             milliseconds(store.idle_transaction_timeout)
         );
         if let Some(tls) = &config.tls {
-            let Certificate { certificate, key } = certificate_for_sql(tls)?;
+            // A restore, or a store that has waited for its rows, has no earlier one.
+            let Certificate { certificate, key } = CERTIFICATES
+                .or_last(&tls.key, checked_certificate(config, tls))
+                .or_else(|_| certificate_for_sql(tls))?;
             settings +=
                 &format!("ssl = on\nssl_cert_file = '{}'\n", self.put("cert.pem", certificate.into())?);
             settings += &format!("ssl_key_file = '{}'\n", self.put("key.pem", key.into())?);
@@ -107,14 +135,7 @@ impl RunFolder {
     /// The line that has the server read the operator's options, if there are any.
     pub fn include_options(&self, config: &Config) -> Result<String, Error> {
         let Some(file) = &config.postgres.options_file else { return Ok(String::new()) };
-        let options = read(file)?;
-        if let Some(line) = String::from_utf8_lossy(&options).lines().find(|it| is_relative_include(it)) {
-            return Err(Error::Refused(format!(
-                "the server reads a copy of {}, so `{}` needs an absolute path",
-                file.display(),
-                line.trim()
-            )));
-        }
+        let options = OPTIONS.or_last(file, checked_options(file))?;
         Ok(format!("include '{}'\n", self.put("options.conf", options)?))
     }
 
@@ -149,6 +170,26 @@ impl RunFolder {
             ),
         ]);
     }
+}
+
+fn checked_options(file: &Path) -> Result<Vec<u8>, Error> {
+    let options = read(file)?;
+    if let Some(line) = String::from_utf8_lossy(&options).lines().find(|it| is_relative_include(it)) {
+        return Err(Error::Refused(format!(
+            "the server reads a copy of {}, so `{}` needs an absolute path",
+            file.display(),
+            line.trim()
+        )));
+    }
+    Ok(options)
+}
+
+/// Fails for the files that the store refuses for itself.
+fn checked_certificate(config: &Config, tls: &TlsFiles) -> Result<Certificate, Error> {
+    let [authority, certificate, key] = tls.paths();
+    Credentials::from_files(config.cluster, Identity::Member(config.member), authority, certificate, key)
+        .map_err(|error| Error::Refused(error.to_string()))?;
+    certificate_for_sql(tls)
 }
 
 /// Only the authority can issue one that clients accept. Until it has, they are served with the member's own.

@@ -8,7 +8,6 @@ Seen: the store says "keeping the certificates in use", `cert status` shows the 
 shows the refused one. No client that verifies the server can log in.
 
 With `control` the files are a true renewal.
-It is played on request.
 
 More cases: expired, mariadb
 """
