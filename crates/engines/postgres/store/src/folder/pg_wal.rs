@@ -120,9 +120,10 @@ impl PgWal {
 
     /// The bytes between two LSNs of one segment, unless its file is missing or too short.
     pub fn read(&self, timeline: u32, from: Lsn, to: Lsn) -> io::Result<Option<Vec<u8>>> {
-        let Some(file) = self.0.file(&segment_name(timeline, from), File::options().read(true))? else {
-            return Ok(None);
-        };
+        let open =
+            |end| self.0.file(&(segment_name(timeline, from) + end), File::options().read(true)).transpose();
+        // With `archive_mode`, a promotion renames the last segment of the timeline before.
+        let Some(file) = open("").or_else(|| open(".partial")).transpose()? else { return Ok(None) };
         let mut bytes = vec![0; (to - from) as usize];
         match file.read_exact_at(&mut bytes, from - from.segment_start()) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
