@@ -3,6 +3,7 @@
 //! It takes no lock, so any number of rounds of the log can be in flight. The server reuses a buffer only after writing it,
 //! and the barrier allows that only once the store has seen it. So the tap is never overtaken.
 
+use std::collections::BTreeMap;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -17,13 +18,15 @@ use crate::{planted, store};
 const INSERTION_PAUSE: Duration = Duration::from_micros(50);
 /// The pause before a fenced session that is still there is told again to end.
 const SIGNAL_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// How long a session may hold up replay while its client does not read.
+const END_STALLED_AFTER: Duration = Duration::from_secs(1);
 
-/// Runs for as long as the server does. On a standby it only shows that the server is alive.
+/// Runs for as long as the server does. On a standby it only shows that the server is alive, and clears the way for replay.
 pub fn run() -> ! {
     let memory = store::memory();
     let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
     let (mut sent, mut to, mut hidden) = (Lsn(0), Lsn(0), None);
-    let mut signalled = None;
+    let (mut signalled, mut stalled) = (None, BTreeMap::new());
     loop {
         // All requests wait for a chosen commit that its process does not show.
         let was_hidden = std::mem::replace(&mut hidden, visibility::first_hidden_commit(memory.chosen()));
@@ -60,6 +63,9 @@ pub fn run() -> ! {
         memory.heartbeat.fetch_add((!is_stuck).into(), SeqCst);
         report_progress();
         end_fenced_sessions(&mut signalled);
+        if server::is_in_recovery() {
+            end_stalled_readers(&mut stalled);
+        }
     }
 }
 
@@ -97,6 +103,17 @@ fn end_fenced_sessions(signalled: &mut Option<Instant>) {
         for pid in fenced.filter(|&pid| pid != 0) {
             process::terminate(pid);
             *signalled = Some(Instant::now());
+        }
+    }
+}
+
+/// Replay only cancels a query that is in its way, and a session that waits to write heeds nothing but the signal to end.
+fn end_stalled_readers(stalled: &mut BTreeMap<u32, Instant>) {
+    let since = |pid| (pid, stalled.get(&pid).copied().unwrap_or_else(Instant::now));
+    *stalled = server::stalled_readers().into_iter().map(since).collect();
+    for (&pid, since) in stalled {
+        if since.elapsed() >= END_STALLED_AFTER {
+            process::terminate(pid);
         }
     }
 }

@@ -180,6 +180,20 @@ pub fn waits_for_lock(index: usize) -> bool {
     unsafe { !(&raw const (*(*pg::ProcGlobal).allProcs.add(index)).waitLock).read_volatile().is_null() }
 }
 
+/// The sessions of a standby that wait for their client to read, while replay waits for them or for somebody's hold on a page.
+pub fn stalled_readers() -> Vec<u32> {
+    // SAFETY: the entries exist for as long as the server does. The fields are plain numbers, which may change meanwhile.
+    unsafe {
+        let waits_for_page = pg::GetStartupBufferPinWaitBufId() >= 0;
+        let all = (0..pg::MaxBackends as usize).map(|index| (*pg::ProcGlobal).allProcs.add(index));
+        let stalled = all.filter(|&it| {
+            (&raw const (*it).wait_event_info).read_volatile() == pg::WAIT_EVENT_CLIENT_WRITE
+                && ((*it).recoveryConflictPending || (waits_for_page && (*it).xmin != 0))
+        });
+        stalled.map(|it| (*it).pid as u32).collect()
+    }
+}
+
 /// Asks the postmaster to look at its own state, which changes nothing. Returns whether it has taken the last such request.
 pub fn ask_postmaster() -> bool {
     // SAFETY: these only use a flag in shared memory and send a signal, so any thread may call them. Clearing the flag loses

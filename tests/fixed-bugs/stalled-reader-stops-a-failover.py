@@ -4,7 +4,6 @@ and a new primary must take writes within 10 s.
 
 A backend that waits to write to its client ignores the cancel. Replay waits for it without end, and no member can take over until
 those clients go away. The control's clients read their results.
-It is played on request.
 """
 
 import time
