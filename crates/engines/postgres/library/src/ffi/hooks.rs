@@ -112,6 +112,7 @@ extern "C" fn on_startup() {
     unsafe { { NEXT_STARTUP }.inspect(|next| next()) };
     or_raise(wal::find_buffers());
     super::redo::forget_promotion();
+    super::process::never_linger();
     spinning::allow();
 }
 

@@ -45,3 +45,14 @@ pub fn unread_bytes(socket: RawFd) -> usize {
     unsafe { libc::ioctl(socket, libc::FIONREAD, &mut bytes) };
     bytes.max(1) as usize
 }
+
+/// Has the postmaster take SIGTERM for SIGINT, and stop at once. It would else refuse all logins until its last session has left,
+/// and keep the lease meanwhile. Each of its children sets a handler of its own.
+pub(super) fn never_linger() {
+    extern "C" fn interrupt(_: libc::c_int) {
+        // SAFETY: a handler may make this call.
+        unsafe { libc::raise(libc::SIGINT) };
+    }
+    // SAFETY: the handler has the right signature.
+    unsafe { libc::signal(libc::SIGTERM, interrupt as *const () as libc::sighandler_t) };
+}

@@ -3,7 +3,6 @@ From then on that server refuses every login. Another member must take over with
 
 To PostgreSQL that signal means "stop once all clients have left". The store sees nothing wrong and keeps the lease, so no new client
 can write for as long as that one session stays. The control sends SIGINT.
-It is played on request.
 """
 
 import os
