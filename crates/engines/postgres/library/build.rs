@@ -11,7 +11,7 @@ const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h
     access/genam.h catalog/pg_namespace.h utils/fmgroids.h \
     pgstat.h utils/pgstat_internal.h utils/lsyscache.h access/tableam.h utils/timeout.h \
     commands/dbcommands_xlog.h commands/defrem.h catalog/namespace.h catalog/pg_inherits.h access/heapam_xlog.h \
-    storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
+    access/hash_xlog.h storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h \
     utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h \
     catalog/pg_tablespace_d.h optimizer/planner.h nodes/nodeFuncs.h";
@@ -26,6 +26,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     copyObjectImpl defGetString makeString NOTICE ObjectAccessPostCreate RelationRelationId RelationIdGetRelation RelationClose \
     RELKIND_RELATION RELKIND_SEQUENCE ControlFileData XLOG_DBASE_CREATE_FILE_COPY XLOG_DBASE_DROP XLOG_END_OF_RECOVERY InterruptHoldoffCount ShmemAddrIsValid \
     XLOG_HEAP_OPMASK XLOG_HEAP_LOCK XLOG_HEAP2_LOCK_UPDATED XLH_LOCK_ALL_FROZEN_CLEARED xl_heap_lock xl_heap_lock_updated \
+    XLOG_HASH_(DELETE|MOVE_PAGE_CONTENTS|SQUEEZE_PAGE) xl_hash_(delete|move_page_contents|squeeze_page) reachedConsistency \
     BLCKSZ BM_PERMANENT RELSEG_SIZE DataChecksumsEnabled pg_checksum_page PageHeaderData XLR_INFO_MASK error_context_stack BufferBlocks BufferDescriptors NBuffers huge_pages HugePagesType \
     BuiltinTrancheIds LWLockWaitForVar ShmemInitStruct shmem_startup_hook XLOGShmemSize XLOGbuffers wal_segment_size \
     wal_level WalLevel GetXLogInsertRecPtr GetFlushRecPtr GetXLogReplayRecPtr RecoveryInProgress XLogFlush \

@@ -14,6 +14,7 @@ use crate::store;
 static mut NEXT_CONTROL_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_CONTROL_CLEANUP: Option<unsafe extern "C" fn()> = None;
 static mut NEXT_DATABASE_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
+static mut NEXT_HASH_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_HEAP_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_HEAP2_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 
@@ -24,6 +25,7 @@ pub(super) fn install() {
         NEXT_CONTROL_REDO = (*kinds.add(pg::RM_XLOG_ID as usize)).rm_redo.replace(on_control_redo);
         NEXT_CONTROL_CLEANUP = (*kinds.add(pg::RM_XLOG_ID as usize)).rm_cleanup.replace(on_end_of_replay);
         NEXT_DATABASE_REDO = (*kinds.add(pg::RM_DBASE_ID as usize)).rm_redo.replace(on_database_redo);
+        NEXT_HASH_REDO = (*kinds.add(pg::RM_HASH_ID as usize)).rm_redo.replace(on_hash_redo);
         NEXT_HEAP_REDO = (*kinds.add(pg::RM_HEAP_ID as usize)).rm_redo.replace(on_heap_redo);
         NEXT_HEAP2_REDO = (*kinds.add(pg::RM_HEAP2_ID as usize)).rm_redo.replace(on_heap2_redo);
     }
@@ -120,6 +122,35 @@ unsafe extern "C" fn on_database_redo(reader: *mut pg::XLogReaderState) {
             wal::flush(end);
         }
         { NEXT_DATABASE_REDO }.inspect(|next| next(reader));
+    }
+}
+
+/// A vacuum's record for an overflow page names its bucket's first page without an image, only to lock out readers. That page may
+/// be torn until a later image. There are no readers until then, so the record is made to pass its own page for the first.
+unsafe extern "C" fn on_hash_redo(reader: *mut pg::XLogReaderState) {
+    // SAFETY: the reader holds its own decoded copy of a record, whose operation says what its data and its blocks are.
+    unsafe {
+        let (record, operation) = ((*reader).record, record_of(reader).1);
+        let data = (*record).main_data;
+        match operation {
+            _ if pg::reachedConsistency => {}
+            pg::XLOG_HASH_DELETE => (*data.cast::<pg::xl_hash_delete>()).is_primary_bucket_page = true,
+            pg::XLOG_HASH_MOVE_PAGE_CONTENTS => {
+                (*data.cast::<pg::xl_hash_move_page_contents>()).is_prim_bucket_same_wrt = true;
+            }
+            pg::XLOG_HASH_SQUEEZE_PAGE => {
+                let squeeze = &mut *data.cast::<pg::xl_hash_squeeze_page>();
+                let blocks = (&raw mut (*record).blocks).cast::<pg::DecodedBkpBlock>();
+                // Since PostgreSQL 17, it names no page for the entries if it moves none. The page before the freed one stands in.
+                if !(*blocks.add(1)).in_use {
+                    blocks.add(1).copy_from(blocks.add(3), 1);
+                    squeeze.is_prev_bucket_same_wrt = true;
+                }
+                squeeze.is_prim_bucket_same_wrt = true;
+            }
+            _ => {}
+        }
+        { NEXT_HASH_REDO }.inspect(|next| next(reader));
     }
 }
 
