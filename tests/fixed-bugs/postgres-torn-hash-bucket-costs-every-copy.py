@@ -38,16 +38,32 @@ rig.sql(
     "VACUUM payment",
     f"DELETE FROM payment WHERE {GONE}",
 )
-for member in (0, *cluster.members):
-    rig.sql("SELECT 1", n=member)
-    cluster.sql("CHECKPOINT", member=member, **cluster.superuser())
-rig.sql("VACUUM payment", "DELETE FROM payment WHERE id <= 100", "VACUUM payment", "INSERT INTO payment VALUES (0, 7)")
-for member in cluster.members:
-    # Reading makes the server write its changed pages, as any busy server does all the time.
-    wait_for("a strong read", lambda member=member: rig.sql(*["SELECT pg_prewarm('report')"] * 6, n=member))
-
 index = rig.sql("SELECT pg_relation_filepath('by_payer')")[0][0]
 files = {n: Path(rig.home(n), "store/engine/data", index) for n in cluster.members}
+
+
+def catch_up(member):
+    end = rig.sql("SELECT pg_current_wal_flush_lsn()")[0][0]
+    is_there = f"SELECT NOT pg_is_in_recovery() OR pg_last_wal_replay_lsn() >= '{end}'"
+    wait_for("replay", lambda: rig.ask(is_there, n=member) == [(True,)])
+
+
+def has_written(member):
+    """Reading makes the server write its changed pages, as any busy server does all the time."""
+    rig.ask(*["SELECT pg_prewarm('report')"] * 12, n=member)
+    return files[member].read_bytes() != synced[member]
+
+
+for member in (0, *cluster.members):
+    catch_up(member)
+    cluster.sql("CHECKPOINT", member=member, **cluster.superuser())
+synced = {n: files[n].read_bytes() for n in cluster.members}
+rig.sql("VACUUM payment", "DELETE FROM payment WHERE id <= 100", "VACUUM payment", "INSERT INTO payment VALUES (0, 7)")
+rig.sql("CREATE TABLE last ()")
+for member in cluster.members:
+    catch_up(member)
+    wait_for("the changed pages", lambda member=member: has_written(member))
+
 for member in cluster.members:
     rig.send(member, signal.SIGSTOP)
 written = {n: files[n].read_bytes() for n in cluster.members}
@@ -55,12 +71,13 @@ rig.cut_power(cluster.members, torn=False)
 for member in cluster.members:
     sh(f"for n in $(seq 200); do umount {rig.home(member)} && exit; sleep 0.1; done; exit 1")
     rig.mount(member)
-    kept, new = files[member].read_bytes(), written[member]
+    # The kernel may have written more by itself, but nothing has made it.
+    kept, new = synced[member], written[member]
     unsynced = [at for at in range(0, len(kept), 2 * HALF) if kept[at : at + HALF] != new[at : at + HALF]]
     with open(files[member], "r+b") as file:
         for at in need(unsynced, "all was synced") if not CONTROL else ():
             file.seek(at)
-            file.write(new[at : at + HALF])
+            file.write(new[at : at + HALF] + kept[at + HALF : at + 2 * HALF])
     rig.boot(member)
 COUNTS = ("SELECT count(*) FROM payment", "SELECT count(*) FROM payment WHERE payer = 7")
 count = wait(lambda: all(rig.ask("SET enable_seqscan = off", it) == [(LEFT,)] for it in COUNTS), 30)
