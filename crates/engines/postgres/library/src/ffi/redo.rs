@@ -3,6 +3,7 @@
 //! A stock server makes a checkpoint as it stops, and so seldom replays anything twice. A member does that at every start.
 
 use std::ffi::{CStr, c_int, c_void};
+use std::sync::OnceLock;
 
 use synod_postgres_shared::{Lsn, PAGE_BYTES};
 
@@ -11,7 +12,9 @@ use crate::refusal::SqlState;
 use crate::store;
 
 static mut NEXT_CONTROL_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
+static mut NEXT_CONTROL_CLEANUP: Option<unsafe extern "C" fn()> = None;
 static mut NEXT_DATABASE_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
+static mut NEXT_HASH_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_HEAP_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_HEAP2_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 
@@ -20,18 +23,22 @@ pub(super) fn install() {
     unsafe {
         let kinds = (&raw mut pg::RmgrTable).cast::<pg::RmgrData>();
         NEXT_CONTROL_REDO = (*kinds.add(pg::RM_XLOG_ID as usize)).rm_redo.replace(on_control_redo);
+        NEXT_CONTROL_CLEANUP = (*kinds.add(pg::RM_XLOG_ID as usize)).rm_cleanup.replace(on_end_of_replay);
         NEXT_DATABASE_REDO = (*kinds.add(pg::RM_DBASE_ID as usize)).rm_redo.replace(on_database_redo);
+        NEXT_HASH_REDO = (*kinds.add(pg::RM_HASH_ID as usize)).rm_redo.replace(on_hash_redo);
         NEXT_HEAP_REDO = (*kinds.add(pg::RM_HEAP_ID as usize)).rm_redo.replace(on_heap_redo);
         NEXT_HEAP2_REDO = (*kinds.add(pg::RM_HEAP2_ID as usize)).rm_redo.replace(on_heap2_redo);
     }
 }
 
-/// The server's copy of the control file, in shared memory.
+/// The server's copy of the control file, in shared memory. Only the postmaster's first call takes a lock.
 fn control_file() -> *mut pg::ControlFileData {
+    static FOUND: OnceLock<usize> = OnceLock::new();
     // SAFETY: the piece is only looked up, by the name and size that the server gave it.
-    unsafe {
-        pg::ShmemInitStruct(c"Control File".as_ptr(), size_of::<pg::ControlFileData>(), &mut false).cast()
-    }
+    let find = || unsafe {
+        pg::ShmemInitStruct(c"Control File".as_ptr(), size_of::<pg::ControlFileData>(), &mut false) as usize
+    };
+    *FOUND.get_or_init(find) as _
 }
 
 /// Has a former primary replay all its own WAL before it calls itself consistent. Called before recovery begins.
@@ -45,6 +52,31 @@ pub(super) fn forget_promotion() {
         if (*control).state == pg::DB_IN_PRODUCTION {
             (*control).minRecoveryPoint = 0;
         }
+    }
+}
+
+/// A promoted server would log whole pages only from its own last restart point on. Other members may replay from a later one,
+/// and need an image before each change too, or else cannot mend a torn page.
+unsafe extern "C" fn on_end_of_replay() {
+    // SAFETY: the next function is called as the server would call it.
+    unsafe { { NEXT_CONTROL_CLEANUP }.inspect(|next| next()) };
+    wal::log_whole_pages_anew();
+}
+
+/// Keeps the checkpointer from removing WAL that the next start would replay. It calls this before each sync.
+///
+/// It removes what lies before its private copy of the point for whole pages, right after it has synced the control file. If it
+/// inserts a record amid a restart point, as for `archive_timeout`, that copy moves on to the promotion.
+pub(super) fn keep_wal_for_replay() {
+    const ALL: c_int = c_int::MAX;
+    static mut CONFIGURED: c_int = ALL;
+    // SAFETY: only this process changes that field, and the setting is its own variable.
+    unsafe {
+        let is_ahead = pg::GetRedoRecPtr() > (*control_file()).checkPointCopy.redo;
+        if pg::wal_keep_size_mb != ALL {
+            CONFIGURED = pg::wal_keep_size_mb;
+        }
+        pg::wal_keep_size_mb = if is_ahead { ALL } else { CONFIGURED };
     }
 }
 
@@ -90,6 +122,35 @@ unsafe extern "C" fn on_database_redo(reader: *mut pg::XLogReaderState) {
             wal::flush(end);
         }
         { NEXT_DATABASE_REDO }.inspect(|next| next(reader));
+    }
+}
+
+/// A vacuum's record for an overflow page names its bucket's first page without an image, only to lock out readers. That page may
+/// be torn until a later image. There are no readers until then, so the record is made to pass its own page for the first.
+unsafe extern "C" fn on_hash_redo(reader: *mut pg::XLogReaderState) {
+    // SAFETY: the reader holds its own decoded copy of a record, whose operation says what its data and its blocks are.
+    unsafe {
+        let (record, operation) = ((*reader).record, record_of(reader).1);
+        let data = (*record).main_data;
+        match operation {
+            _ if pg::reachedConsistency => {}
+            pg::XLOG_HASH_DELETE => (*data.cast::<pg::xl_hash_delete>()).is_primary_bucket_page = true,
+            pg::XLOG_HASH_MOVE_PAGE_CONTENTS => {
+                (*data.cast::<pg::xl_hash_move_page_contents>()).is_prim_bucket_same_wrt = true;
+            }
+            pg::XLOG_HASH_SQUEEZE_PAGE => {
+                let squeeze = &mut *data.cast::<pg::xl_hash_squeeze_page>();
+                let blocks = (&raw mut (*record).blocks).cast::<pg::DecodedBkpBlock>();
+                // Since PostgreSQL 17, it names no page for the entries if it moves none. The page before the freed one stands in.
+                if !(*blocks.add(1)).in_use {
+                    blocks.add(1).copy_from(blocks.add(3), 1);
+                    squeeze.is_prev_bucket_same_wrt = true;
+                }
+                squeeze.is_prim_bucket_same_wrt = true;
+            }
+            _ => {}
+        }
+        { NEXT_HASH_REDO }.inspect(|next| next(reader));
     }
 }
 
