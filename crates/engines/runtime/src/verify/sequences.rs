@@ -2,7 +2,8 @@
 //!
 //! A state that a store has had both before and after some position is its state at that position. So a difference counts only
 //! if every store shows the same again under a snapshot that follows all first readings. A sequence that moves meanwhile is
-//! passed over, since each step writes the whole state on every member.
+//! passed over, since each step writes the whole state on every member. Steps lead only forwards, but a schema change can bring
+//! a state back, so nothing counts if one lies between the readings.
 
 use super::{Difference, Found, Participants, Request, Sequences, TableList, VerifyError};
 
@@ -24,6 +25,9 @@ impl Participants {
             }
             let lists: Vec<TableList> = self.ask(&Request::TableList).await?;
             let second = Vec::from_iter(lists.into_iter().map(|it| it.sequences));
+            if first.iter().zip(&second).any(|(first, second)| first.last_change != second.last_change) {
+                break;
+            }
             return Ok(suspects.into_iter().find_map(|name| {
                 let lasting = states(first, name).filter(|it| states(&second, name).as_ref() == Some(it))?;
                 let groups = self.groups(&lasting);

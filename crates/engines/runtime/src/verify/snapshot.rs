@@ -68,6 +68,8 @@ pub struct Sequences {
     pub states: BTreeMap<String, String>,
     /// None is from a later position than this.
     pub through: Position,
+    /// The last schema change that the store has begun, which the snapshot includes. Only one of those brings a state back.
+    pub last_change: Position,
 }
 
 /// Consecutive rows of one table.

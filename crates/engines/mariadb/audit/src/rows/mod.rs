@@ -222,13 +222,14 @@ impl Rows {
 impl Snapshot for Rows {
     fn tables(&self) -> io::Result<TableList> {
         self.ask(|reader| {
-            let globals = MEANINGS.map(|name| format!("@@GLOBAL.{name}")).join(", ");
-            let values = texts::<{ MEANINGS.len() }>(&mut reader.sql, &format!("SELECT {globals}"))?.concat();
-            let settings = MEANINGS.map(String::from).into_iter().zip(values).collect();
             let names = reader.listing()?.into_iter().filter(|[.., kind]| kind == "SEQUENCE");
             let names = Vec::from_iter(names.map(|[database, name, _]| [database, name]));
             let sequences =
                 if names.is_empty() { Sequences::default() } else { (reader.read_sequences)(names)? };
+            // This query comes last, so that it fails if a schema change has begun while the sequences were read.
+            let globals = MEANINGS.map(|name| format!("@@GLOBAL.{name}")).join(", ");
+            let values = texts::<{ MEANINGS.len() }>(&mut reader.sql, &format!("SELECT {globals}"))?.concat();
+            let settings = MEANINGS.map(String::from).into_iter().zip(values).collect();
             Ok(TableList { digest: 0, tables: reader.tables_with_rows()?, settings, sequences })
         })
     }

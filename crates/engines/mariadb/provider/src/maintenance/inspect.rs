@@ -195,7 +195,8 @@ fn read_sequences(provider: &ProviderState, names: Vec<[String; 2]>) -> io::Resu
     let read = move |sql: &mut Sql| audit::states_of(&mut Local(sql), &names);
     let states =
         Sql::spawn(&provider.server, "synod-states", read)?.join().expect("a panic ends the process")?;
-    Ok(Sequences { states, through: provider.order.exposed().max(provider.order.chosen()) })
+    let through = provider.order.exposed().max(provider.order.chosen());
+    Ok(Sequences { states, through, last_change: provider.schema.last_begun() })
 }
 
 /// Looks for a missing file and then for a damaged page, and reports the first as the member's fault.
