@@ -13,6 +13,7 @@ pub struct Undone {
     /// The tables that have other columns, each with words among which those are.
     altered: HashMap<String, HashSet<String>>,
     /// The tables that have other partitions. A row means the same in any, and one that fits none stops the members.
+    /// But a later schema change would leave another definition than it has logged.
     divided: HashSet<String>,
     /// The tables that have rows which later transactions did not find.
     emptied: HashSet<String>,
@@ -31,8 +32,7 @@ impl Undone {
     pub fn is_under(&self, changes: &[Json], effects: &[Effect]) -> bool {
         let tables = || self.replaced.iter().chain(&self.emptied).chain(self.altered.keys());
         let is_replaced = |name: &str| self.replaced.iter().any(|it| overlap(it, name));
-        let differs = |name: &str| tables().any(|it| overlap(it, name));
-        let is_divided = |name: &str| self.divided.iter().any(|it| overlap(it, name));
+        let differs = |name: &str| tables().chain(&self.divided).any(|it| overlap(it, name));
         let has_column = |name: &str, column| {
             self.altered.iter().any(|(it, words)| overlap(it, name) && words.contains(column))
         };
@@ -41,11 +41,7 @@ impl Undone {
             tables().any(|it| overlap(it, table))
                 || self.rows.get(table).is_some_and(|it| it.are_under(change))
         }) || effects.iter().any(|effect| match effect {
-            Uses(name) => differs(name),
-            Alters(name, words) => {
-                differs(name) || (is_divided(name) && words.iter().any(|it| it == "partition"))
-            }
-            Divides(name) | Replaces(name) => differs(name) || is_divided(name),
+            Uses(name) | Alters(name, _) | Divides(name) | Replaces(name) => differs(name),
             Refers(name, columns) => is_replaced(name) || columns.iter().any(|it| has_column(name, it)),
             Renames(from, to) => differs(from) || differs(to),
             Drops(name) | Empties(name) => is_replaced(name),
@@ -88,9 +84,6 @@ impl Undone {
                     self.divided.retain(|table| !covers(&name, table));
                 }
                 Renames(from, to) => {
-                    if self.divided.remove(&from) {
-                        self.divided.insert(to.clone());
-                    }
                     let rows = self.rows.remove(&from);
                     self.rows.extend(rows.map(|rows| (to, rows)));
                 }
