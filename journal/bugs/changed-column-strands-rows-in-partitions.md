@@ -12,3 +12,8 @@ To copy in its place was rejected: a replica of an earlier release would not, an
 **Cost.** Such a change must say `ALGORITHM = COPY`. Rows that are stranded already stay so until the table is copied.
 
 **Tests.** The script of this name in `tests/fixed-bugs`, `swapped-column-strands-rows-in-partitions.py` and `new-collation-strands-rows-in-partitions.py`.
+
+## An independent test of the fix
+
+The fix judged each column alone. But `KEY` hashes its columns in the table's order, and a new primary key can give `KEY ()` other columns. Searches then missed 33 of 40 rows. Each `KEY` must now have the same columns in the same order.
+The test is `tests/fixed-bugs/moved-column-strands-rows-in-partitions.py`.

@@ -75,6 +75,27 @@ fn keeps_places(thread: &Thread, table: &NewTable) -> Option<bool> {
     };
     let head = Vec::from_iter(tokens(&definition.partitioning).skip(1).take_while(|it| *it != b"PARTITION"));
     let named = named_in(&head);
+    let former_place = |&place: &usize| {
+        let former = table.former_names.get(place).map_or(names[place].into(), |it| it.to_lowercase());
+        old.names().position(|it| it == former)
+    };
+    // `KEY` hashes its columns in the table's order.
+    for clause in head.split(|it| *it == b"KEY").skip(1) {
+        let list = clause.iter().copied().skip_while(|it| *it != b"(").skip(1).take_while(|it| *it != b")");
+        let list = Vec::from_iter(list);
+        let mut places =
+            if list.is_empty() { new.unique_keys().next().unwrap_or_default() } else { named_in(&list) };
+        places.sort_unstable();
+        let now = Vec::from_iter(places.iter().map(former_place));
+        let mut before = match list.is_empty() {
+            true => old.unique_keys().next().into_iter().flatten().map(Some).collect(),
+            false => now.clone(),
+        };
+        before.sort_unstable();
+        if now != before {
+            return Some(false);
+        }
+    }
     let mut choosing = named.clone();
     // `KEY ()` stands for the primary key.
     if head.windows(2).any(|it| it == [b"(", b")"]) {
