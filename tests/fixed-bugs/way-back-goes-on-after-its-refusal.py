@@ -1,7 +1,7 @@
 """Run by the client's `source` command, `reopen-old-server.sql` opens an old MariaDB whose replication has failed.
 
-Steps: cut over, and let the old server follow the cluster. Create an ordinary function in the cluster, at which the old server's
-replication stops, and make a payment. Stop the cluster, and run `mariadb -e "source reopen-old-server.sql"`.
+Steps: cut over, and let the old server follow the cluster. Create a table in the cluster, at which the old server's
+replication stops for a stray file, and make a payment. Stop the cluster, and run `mariadb -e "source reopen-old-server.sql"`.
 Expected: the old server stays closed, or has the payment.
 Seen: `source` goes on after an error. The refusal is printed, the next statements erase the relay log and let the applications
 in, and the client exits with 0.
@@ -11,7 +11,7 @@ With `control` the script is the client's standard input.
 import re
 
 import pymysql
-from lib import ACCOUNTS, CONTROL, command, must, succeed, verdict, wait_for
+from lib import ACCOUNTS, CONTROL, command, must, succeed, verdict, wait_for, write
 from moving import OLD_PORT, OldMariaDB
 
 old = OldMariaDB()
@@ -19,7 +19,8 @@ old.sql("USE d", ACCOUNTS)
 cluster = old.adopt()
 succeed(old.cut_over())
 old.follow_the_cluster(cluster)
-cluster.sql("CREATE FUNCTION fee() RETURNS INT RETURN 1", user="app")
+write(f"{old.dir}/d/fee.ibd", "left over")
+cluster.sql("CREATE TABLE fee (id INT PRIMARY KEY)", user="app")
 paid = cluster.commit("UPDATE account SET balance = 70 WHERE id = 1")
 
 

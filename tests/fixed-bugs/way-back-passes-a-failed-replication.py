@@ -1,11 +1,11 @@
 """The script of the way back reopens an old MariaDB whose replication has failed, and discards the payments that it has received.
 
-Steps: cut over, and let the old server follow the cluster. Create an ordinary function in the cluster, at which the old server's
-replication stops, and make a payment. Once the old server has received that, stop the cluster and run `reopen-old-server.sql`.
+Steps: cut over, and let the old server follow the cluster. Create a table in the cluster, at which the old server's
+replication stops for a stray file, and make a payment. Once the old server has received that, stop the cluster and run `reopen-old-server.sql`.
 Expected: the script refuses, or the old server has the payment.
 Happens: it succeeds without a word, erases the error and the relay log, and lets the applications in. The cluster's binlog is
 refused to that server from then on.
-With `control` the function is `DETERMINISTIC`, so that replication goes on.
+With `control` there is no such file, so that replication goes on.
 """
 
 from lib import *
@@ -16,15 +16,17 @@ old.sql("USE d", ACCOUNTS)
 cluster = old.adopt()
 succeed(old.cut_over())
 old.follow_the_cluster(cluster)
-cluster.sql(f"CREATE FUNCTION fee() RETURNS INT {'DETERMINISTIC' if CONTROL else ''} RETURN 1", user="app")
+if not CONTROL:
+    write(f"{old.dir}/d/fee.ibd", "left over")
+cluster.sql("CREATE TABLE fee (id INT PRIMARY KEY)", user="app")
 paid = cluster.commit("UPDATE account SET balance = 70 WHERE id = 1")
 
 
 def has_come_to_rest():
     with old.login("mover", cursorclass=pymysql.cursors.DictCursor) as session:
         [status] = must(session, "SHOW ALL SLAVES STATUS")
-    reached = status["Gtid_IO_Pos" if status["Last_SQL_Errno"] else "Gtid_Slave_Pos"]
-    return re.search(rf"-\d{{10}}-{paid}\b", reached)
+    reached = status["Gtid_Slave_Pos" if CONTROL else "Gtid_IO_Pos"]
+    return (CONTROL or status["Last_SQL_Errno"]) and re.search(rf"-\d{{10}}-{paid}\b", reached)
 
 
 wait_for("the old server to get the payment", has_come_to_rest)
