@@ -11,3 +11,8 @@
 **Cost.** Such a rebuild begins only after one unpaced reading of all rows. If two donors differ, the operator decides, for the kept rows have no vote. A donor that makes the comparison fail for 20 s in all is left out of it. If only one is left, any is copied unchecked. So it is once the comparison has taken ten minutes and a `store.compare_interval`. A rebuild after a lost disk compares nothing first, nor does a store whose `store.compare_interval` is 0.
 
 **Tests.** `tests/fixed-bugs/repair-spreads-a-wrong-row.py`.
+
+## An independent test of the fix
+
+If the second wrong member is frozen for 20 s, it is left out of the comparison, and may then be copied unchecked. That is open: `tests/known-bugs/frozen-donor-spreads-a-wrong-row.py`.
+Copying only the member that is left would pass that script, but that one may as well be the wrong one. Waiting for the frozen one would let a dead member keep a second from being rebuilt.
