@@ -15,6 +15,6 @@ They are read in a session of their own. A replica locks a sequence for each ste
 
 ## An independent test of the fix
 
-The fix raised false alarms. Beside a loop of `NEXTVAL` and `ALTER SEQUENCE ... RESTART`, `synod verify` named a difference in 19 of 238 runs, and the continuous comparison did too. Nobody was rebuilt, but by the code a sound member could be.
+The fix raised false alarms. Beside a loop of `NEXTVAL` and `ALTER SEQUENCE ... RESTART`, `synod verify` named a difference in 19 of 238 runs, and the continuous comparison did too. In one of four plays a sound member was outvoted and rebuilt.
 A restart between the two readings brought a state back, and lay between two snapshots, so it disturbed neither. Each reading now names the store's last schema change, and fails if that is beyond its snapshot. If the two differ, the sequences wait for the next pass.
 The test is `tests/fixed-bugs/restarted-sequence-outvotes-a-sound-member.py`.
