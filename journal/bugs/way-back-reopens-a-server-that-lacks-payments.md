@@ -12,11 +12,13 @@ The client's `source` goes on after an error, so each later statement does nothi
 
 **Tried.** `LOAD_FILE` gives `NULL` for those files, but `LOAD DATA` reads them. The replication tables of `performance_schema` were empty. Starting replication again, to see whether it fails, would discard what may be the last copy of the payments.
 
-**Cost.** None for a server that has caught up and whose replication still runs. The script runs after the cluster has stopped, so it cannot know of commits that the server never received. Letting it catch up is still the operator's step. A script that an earlier release wrote stays as it is.
+**Cost.** None for a server that has caught up and whose replication still runs. The script runs after the cluster has stopped, so it cannot know of commits that the server never received, or has discarded at a start before a further `STOP SLAVE`. Letting it catch up is still the operator's step. A script that an earlier release wrote stays as it is.
 
 **Tests.** `tests/fixed-bugs/way-back-passes-a-failed-replication.py`, `way-back-goes-on-after-its-refusal.py`, and the script of this name. Its case `started` passed before that last refusal was written, so no test shows a need for it.
 
 ## An independent test of the fix
 
-After `STOP SLAVE`, `START SLAVE` and `STOP SLAVE` with the cluster down, the relay log was discarded and both files named the same place, so the script passed. It now also refuses stopped replication that has read nothing of its relay log. The test is `tests/fixed-bugs/way-back-passes-a-retried-replication.py`.
+After `STOP SLAVE`, `START SLAVE` and `STOP SLAVE` with the cluster down, the relay log is discarded and both files name the same place, so the script passes. That is open: `tests/known-bugs/way-back-passes-a-retried-replication.py`.
+Refusing stopped replication whose place in the relay log is 4 passed that script. But it also refused a server that had caught up and was then restarted, in `account-changes-open-the-closed-server.py`, and was taken out.
+
 The earlier scripts made replication fail by a function that is not `DETERMINISTIC`, which no longer stops it. They now use a stray file, and wait for the error.

@@ -10,9 +10,6 @@ pub const WAIVE: &str = "SET @accept_loss = TRUE";
 
 const THREADS: &str = "FROM information_schema.processlist WHERE user = 'system user'";
 
-/// The place in the relay log after a start that has not reached the cluster. Both files then name the same place of the source.
-const NOTHING_READ: &str = "'4'";
-
 /// Whether the server has a source without a name.
 const HAS_SOURCE: &str = "(SELECT variable_value + 0 > 0 FROM information_schema.global_status
     WHERE variable_name = 'SLAVE_HEARTBEAT_PERIOD')";
@@ -30,19 +27,19 @@ pub fn demand() -> String {
     );
     let files = [
         read_lines("'master.info'", "@line, @received_file, @received"),
-        read_lines("@@relay_log_info_file", "@line, @line, @relay_place, @applied_file, @applied"),
+        read_lines("@@relay_log_info_file", "@line, @line, @line, @applied_file, @applied"),
         read_lines("'multi-master.info'", "@named_source"),
     ]
     .join("\n    ");
     format!(
         "BEGIN NOT ATOMIC IF @accept_loss IS NULL AND FIND_IN_SET('{CLOSED}', @@gtid_slave_pos) THEN
     WHILE NOT {has_failed} AND {is_applying} DO DO SLEEP(0.05); END WHILE;
-    SET @lacks = {has_failed}, @received = NULL, @applied = NULL, @relay_place = NULL, @named_source = NULL;
+    SET @lacks = {has_failed}, @received = NULL, @applied = NULL, @named_source = NULL;
     IF NOT EXISTS (SELECT 1 {THREADS} AND command = 'Slave_SQL') THEN
     BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION DO 0;
     CREATE OR REPLACE TEMPORARY TABLE mysql.synod_lines (line INT);
     {files} END;
-    SET @lacks = @lacks OR @named_source IS NOT NULL OR @relay_place <=> {NOTHING_READ}
+    SET @lacks = @lacks OR @named_source IS NOT NULL
     OR IFNULL((@received_file, @received) <> (@applied_file, @applied), {HAS_SOURCE}); END IF;
     IF @lacks THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT =
     'this server may lack commits of the cluster. Let its replication catch up and run on, or begin with {WAIVE}';

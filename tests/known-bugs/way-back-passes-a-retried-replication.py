@@ -4,7 +4,7 @@ Steps: the old server's replication fails at a stray file of its own before a pa
 `START SLAVE` and `STOP SLAVE`. The start discards the relay log, so the two files that the script compares name the same place.
 With `reset` the operator sends `RESET SLAVE` instead.
 Expected: the script refuses, or the old server has the payment. With `control` replication does not fail.
-More cases: reset
+It is played on request.
 """
 
 import re
