@@ -2741,14 +2741,14 @@ Each check was made by somebody who had not written the change.
 
 ## The fixes of IDs, the binlog, wrong copies and cut links, since 9ec97122
 
-- **`session::id_owners`** demands `unclear` in place of `committed` in four cases, where a procedure reads with autocommit and then pays. The server cannot tell them from a declined call. Two new cases demand `committed` for a read inside the transaction. *Check: pending.*
-- **`manual-pool-shares-an-id.py`** uses the real Connector/J on both engines. It had imitated that by PyMySQL's `server_status`, which a result's end does not update, so the old text still reports the bug. *Check: pending.*
-- **`recipe-never-ends-under-release.py`** makes its setting after connecting. PyMySQL's own `COMMIT` behind `init_command` closed each connection, so the old text still reports the bug. *Check: pending.*
-- **`old-failed-change-reads-committed.py`** has not been seen to pass, since it met the runner's 600 s on a loaded machine. `dropped-void-change-reads-committed.py` plays the same with a padded list. The unit test of that list allows for its new first entry. *Check: pending.*
-- **`postgres::functions`** demands `aborted` in place of `unclear` after an `UPDATE` of no row with autocommit on. The `unclear` case stays, with a locking read. For the same reason `postgres-id-tells-the-truth-in-every-shape.py` sends a failing write in two checks, and `postgres-id-beside-a-uuid-reads-aborted.py` a locking read. *Check: pending.*
-- **`every_type.jsonl`** expects `{"hex": ...}` for a `TINYBLOB`, whose string was the bug. *Check: pending.*
-- **The unit test of `binlog/src/queries.rs`** follows the new rewritten text, and has lost `ROLLBACK TO SAVEPOINT`, since no text ends a snapshot now. *Check: pending.*
-- **`an_indexed_virtual_column_is_computed_under_the_servers_settings`** demands 1235 for a key that is added in a session's own zone, and then adds it in the server's. *Check: pending.*
+- **`session::id_owners`** demands `unclear` in place of `committed` in four cases, where a procedure reads with autocommit and then pays. The server cannot tell them from a declined call. Two new cases demand `committed` for a read inside the transaction. *Check: as exact, but the promise is weaker,* since four payments that decline nothing read `unclear`.
+- **`manual-pool-shares-an-id.py`** uses the real Connector/J on both engines. It had imitated that by PyMySQL's `server_status`, which a result's end does not update, so the old text still reports the bug. *Check: stricter.*
+- **`recipe-never-ends-under-release.py`** makes its setting after connecting. PyMySQL's own `COMMIT` behind `init_command` closed each connection, so the old text still reports the bug. *Check: stricter,* but it no longer covers the setting as an `init_command`.
+- **`old-failed-change-reads-committed.py`** has not been seen to pass, since it met the runner's 600 s on a loaded machine. `dropped-void-change-reads-committed.py` plays the same with a padded list. The unit test of that list allows for its new first entry. *Check: as strict.*
+- **`postgres::functions`** demands `aborted` in place of `unclear` after an `UPDATE` of no row with autocommit on. The `unclear` case stays, with a locking read. For the same reason `postgres-id-tells-the-truth-in-every-shape.py` sends a failing write in two checks, and `postgres-id-beside-a-uuid-reads-aborted.py` a locking read. *Check: weaker,* since that rule let a payment read `aborted`. It is undone, and all three demand what they did before.
+- **`every_type.jsonl`** expects `{"hex": ...}` for a `TINYBLOB`, whose string was the bug. *Check: as strict.*
+- **The unit test of `binlog/src/queries.rs`** follows the new rewritten text, and has lost `ROLLBACK TO SAVEPOINT`, since no text ends a snapshot now. *Check: its subject has changed,* and `binlog-address-keeps-an-ended-snapshot.py` covers the old one.
+- **`an_indexed_virtual_column_is_computed_under_the_servers_settings`** demands 1235 for a key that is added in a session's own zone, and then adds it in the server's. *Check: a little narrower,* since it no longer fills a key in a session's own zone.
 - **`no_statement_about_accounts_is_run_while_the_users_cannot_be_read`** holds its lock on the socket file, since a network session can no longer turn `wsrep_on` off. *Check: pending.*
 - **`void-of-a-new-partition-takes-other-payments.py`** voided the result of the table's `CREATE`, so taking the payment was right. It now voids the `ALTER`, and still fails at 9ec97122. *Check: pending.*
-- **`new-disk-after-a-force-never-rejoins.py`** and `lost-disk-steps-omit-the-options-file.py` copy the member's whole folder, since the fix was to the runbook. With the old steps they still fail. *Check: pending.*
+- **`new-disk-after-a-force-never-rejoins.py`** and `lost-disk-steps-omit-the-options-file.py` copy the member's whole folder, since the fix was to the runbook. With the old steps they still fail. *Check: as strict for the new runbook,* though they would not notice if that went back.

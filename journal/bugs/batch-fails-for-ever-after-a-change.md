@@ -8,6 +8,8 @@
 
 **Fix.** The outdated statement is marked as an `INSERT` as it fails, so the server replaces it and runs the new one. If that cannot be prepared, the mark is taken back. Turning `wsrep_on` off for that moment was weighed and dropped, since a mistake there would let a write miss the log.
 
+An independent test of the fix found that the server then answers a `DELETE ... RETURNING` without its columns, so that the client takes each row for an OK of a later request. Such a statement keeps its 1615. `batch-with-returning-shifts-later-answers.py` shows it.
+
 **Cost.** It relies on one more detail of MariaDB 10.11.
 
 **Tests.** `tests/fixed-bugs/batch-fails-for-ever-after-a-change.py` and `batch-outlives-changes-of-its-table.py`.

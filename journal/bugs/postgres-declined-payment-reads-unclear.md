@@ -1,13 +1,12 @@
-# A declined payment read `unclear`
+# A declined payment reads `unclear` (open)
 
 **Found by** an independent test of PostgreSQL's transaction IDs.
 
-**Problem.** With autocommit on, a guarded `UPDATE` matched no row. The connection's next commit made its ID `unclear`.
+**Problem.** With autocommit on, a guarded `UPDATE` matches no row. The connection's next commit makes its ID `unclear`.
 
-**Cause.** A session kept every spent ID, in case its driver tried again in silence. But drivers retry only after errors.
+**Cause.** A session keeps every spent ID, in case its attempt goes on.
 
-**Fix.** A request that ends with the count of a write, outside a transaction, lets a spent ID go. MariaDB has the same rule. A statement that [may be a row of a batch](postgres-batch-with-keys-reads-committed.md) does not, since more may follow.
+**A failed attempt.** A request that ended with the count of a write let a spent ID go, since drivers retry only after errors. An independent test of the fix showed in two ways that a payment which was made then read `aborted`.
+pgJDBC cuts one call into several requests, and nothing on the wire marks the first. And a check may write no row of a temporary table. A needless `unclear` is the lesser harm, so the rule is undone.
 
-**Cost.** A client that sends a second write under the same ID, with no `BEGIN`, reads `aborted` for the first. It would have read `committed` for the first if that had matched a row.
-
-**Tests.** `tests/fixed-bugs/postgres-declined-payment-reads-unclear.py`, `tests/fixed-bugs/postgres-id-tells-the-truth-in-every-shape.py`.
+**Tests.** `tests/known-bugs/postgres-declined-payment-reads-unclear.py` shows the bug. `postgres-call-that-the-driver-cuts-reads-aborted.py` and `postgres-empty-scratch-write-lets-a-payment-read-aborted.py`, in `tests/fixed-bugs`, fail with that rule.

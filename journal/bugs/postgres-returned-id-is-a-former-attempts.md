@@ -6,7 +6,7 @@
 
 **Cause.** A write that asks got the old ID, since a replaced one could abort nothing.
 
-**Fix.** A [declined write](postgres-declined-payment-reads-unclear.md) now lets its ID go. After an error, a call that is a column of `RETURNING` makes the old ID `unclear`, and draws a new one. A write that only stores the ID still gets the old one, by which its client will look for the row.
+**Fix.** A call that is a column of `RETURNING` makes the old ID `unclear`, and draws a new one. A write that only stores the ID still gets the old one, by which its client will look for the row.
 
 **Cost.** One round of the log, after an error.
 

@@ -66,9 +66,9 @@ EXACT = [
     ([f"{ID}, checks()", PAY], "unclear"),
     ([DECLINE, "BEGIN", f"{ID} FROM account FOR UPDATE", PAY, "COMMIT"], "committed"),
     ([FAIL, f"BEGIN; {PAY}; {ID}", "COMMIT"], "unclear"),
-    ([DECLINE, f"BEGIN; {PAY}; {ID}", "COMMIT"], "aborted"),
+    ([DECLINE, f"BEGIN; {PAY}; {ID}", "COMMIT"], "unclear"),
     ([FAIL, "BEGIN", DECLINE, PAY, "COMMIT"], "unclear"),
-    ([f"{DECLINE} RETURNING id", PAY], "aborted"),
+    ([f"{DECLINE} RETURNING id", PAY], "unclear"),
     ([f"BEGIN; COMMIT; {DECLINE}; {ID}", PAY], "unclear"),
     ([FAIL, "BEGIN", PAY, ID, "COMMIT"], "committed"),
     ([DECLINE, f"{ID}::varchar, synod_last_commit()", PAY], "committed"),
@@ -159,12 +159,11 @@ if one(session, f"SELECT synod_txn_status('{txn}')") == "committed":
 # A session may look up its own spent ID. A lookup from elsewhere must keep a late retry from committing.
 for looker in (session, cluster.connect(**cluster.superuser())):
     txn, key = one(session, ID), next(keys)
-    with contextlib.suppress(psycopg.IntegrityError):
-        session.execute(FAIL)
+    session.execute(DECLINE)
     said = one(looker, f"SELECT synod_txn_status('{txn}')")
     retry = Background(lambda: session.execute(PAY.replace("#", str(key)))).within(60)
     if said != "aborted" or (retry == "ok") != (looker is session):
-        wrong.append(f"a failed payment reads {said}, and the next one got {retry}")
+        wrong.append(f"a declined payment reads {said}, and the next one got {retry}")
 
 print(*wrong, sep="\n")
 verdict(wrong, f"{len(wrong)} of {key} attempts read wrongly: {wrong[:3]}")

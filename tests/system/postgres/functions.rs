@@ -14,7 +14,7 @@ async fn an_id_speaks_for_exactly_one_transaction() {
     );
     session.run("CREATE TABLE t (a int PRIMARY KEY); CREATE SEQUENCE s").await;
 
-    let cases: [(&[&str], &str); 15] = [
+    let cases: [(&[&str], &str); 14] = [
         (&["INSERT INTO t VALUES (1)"], "committed"),
         (
             &["SELECT * FROM t", "SELECT nextval('s')", "BEGIN", "INSERT INTO t VALUES (2)", "ROLLBACK"],
@@ -31,10 +31,9 @@ async fn an_id_speaks_for_exactly_one_transaction() {
         (&["INSERT INTO t VALUES (1)", "ROLLBACK"], "aborted"),
         (&["UPDATE t SET a = 0 WHERE false", ID], "aborted"),
         (&["UPDATE t SET a = 0 WHERE false", "COMMIT"], "aborted"),
-        (&["UPDATE t SET a = 0 WHERE false"], "aborted"),
         // The next commit could be a driver's own retry.
         (&["INSERT INTO t VALUES (1)"], "unclear"),
-        (&["SELECT FROM t WHERE false FOR UPDATE"], "unclear"),
+        (&["UPDATE t SET a = 0 WHERE false"], "unclear"),
         (&["BEGIN; SELECT 1; COMMIT"], "aborted"),
         (&["DISCARD ALL"], "aborted"),
         (&["ALTER TABLE t ADD b int"], "committed"),

@@ -35,9 +35,17 @@ pub(crate) fn end_statement(thread: &Thread, is_outdated: bool) {
             }
         }
     }
-    if is_outdated && thread.is_in_batch() && !thread.is_run_by_program() {
+    if is_outdated && thread.is_in_batch() && !thread.is_run_by_program() && !may_return_rows(thread) {
         DISGUISE.set(disguise(thread));
     }
+}
+
+/// The server would send those without their columns, and the client would take each for an OK.
+fn may_return_rows(thread: &Thread) -> bool {
+    const WORD: &[u8] = b"returning";
+    let may_have_word =
+        |text: &[u8]| text.is_empty() || text.windows(WORD.len()).any(|it| it.eq_ignore_ascii_case(WORD));
+    thread.is_deleting() && thread.with_query(may_have_word)
 }
 
 fn disguise(thread: &Thread) -> Option<Disguise> {

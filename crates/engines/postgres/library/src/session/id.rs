@@ -2,7 +2,7 @@
 //!
 //! An ID belongs to the open transaction, or else to the next one that is more than a read. If that ends without a commit of
 //! changed rows, the ID is spent. But the attempt may go on: a procedure can try again, and so can a driver that hides the error.
-//! So the session keeps a spent ID until the client itself lets it go or is told a write's count, and names any commit until then as the ID's
+//! So the session keeps a spent ID until the client itself lets it go, and names any commit until then as the ID's
 //! [sequel](TxnId::sequel). The ID then reads `unclear`, and no client takes the attempt for undone.
 
 use std::cell::Cell;
@@ -29,8 +29,6 @@ thread_local! {
     static HELD: Cell<Option<Held>> = const { Cell::new(None) };
     /// Whether the client has ended a transaction in the running request, and the ID has not been asked for since.
     static IS_LET_GO: Cell<bool> = const { Cell::new(false) };
-    /// Whether that request's last answer so far is the count of a write.
-    static IS_COUNTED: Cell<bool> = const { Cell::new(false) };
     /// Whether that request has begun a write or a stored program since any such end.
     static MAY_BE_PAYING: Cell<bool> = const { Cell::new(false) };
     /// Whether that includes a function.
@@ -132,11 +130,6 @@ pub fn spend() {
     HELD.set(HELD.get().map(|held| Held { is_spent: true, is_doubtful: false, ..held }));
 }
 
-/// A statement has been answered, by a count that `ends_attempt` if no transaction stays open, or otherwise.
-pub fn note_answer(ends_attempt: bool) {
-    IS_COUNTED.set(ends_attempt);
-}
-
 /// The transaction has failed or been rolled back.
 pub fn after_abort() {
     if let Some(held) = HELD.get() {
@@ -185,8 +178,7 @@ pub fn let_go() {
 /// The server is ready for the client's next request.
 pub fn end_request() {
     forget_work();
-    let is_counted = IS_COUNTED.take() && server::is_between_transactions();
-    if (IS_LET_GO.take() || is_counted) && is_spent() {
+    if IS_LET_GO.take() && is_spent() {
         release();
     }
 }

@@ -99,8 +99,8 @@ pub fn before_executing() {
 /// A message goes to the client.
 pub fn note_message(kind: u8, body: &[u8]) {
     batch::note_message(kind);
-    if matches!(kind, b'C' | b'E') {
-        work::note_answer(body, kind == b'C');
+    if kind == b'C' {
+        work::note_answer(body);
     }
 }
 

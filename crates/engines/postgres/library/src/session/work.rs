@@ -63,13 +63,10 @@ pub fn note_reset() {
     SPENDS_ID.set(SPENDS_ID.get() || id::is_held());
 }
 
-/// The client is told that its statement has succeeded, with this `tag`, or that it has failed.
-///
-/// A write's count shows the client its whole effect, so no driver tries it again. It spends the ID even if a rule has left nothing to run.
-pub fn note_answer(tag: &[u8], is_success: bool) {
+/// The client is told that its statement has succeeded, with this `tag`. A write spends the ID even if a rule has left nothing to run.
+pub fn note_answer(tag: &[u8]) {
     let verbs: [&[u8]; 4] = [b"INSERT ", b"UPDATE ", b"DELETE ", b"MERGE "];
-    let is_write = is_success && verbs.iter().any(|verb| tag.starts_with(verb));
-    id::note_answer(is_write && !batch::is_possible());
+    let is_write = verbs.iter().any(|verb| tag.starts_with(verb));
     match (is_write, server::is_in_transaction()) {
         (true, true) => note(Deed::Writes),
         (true, false) => id::spend(),

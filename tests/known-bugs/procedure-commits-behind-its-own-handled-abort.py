@@ -1,0 +1,45 @@
+"""On MariaDB, a `CALL` says OK for an absent payment, if a block inside it hides an abort and it then commits implicitly.
+
+The procedure turns `autocommit` off, pays, takes a note in a block that does not mind a failure, and turns `autocommit` on.
+A column is added to the accounts while the note waits for a row.
+
+Expected: 1213, as when the note is a procedure of its own: one "that handles such an abort must send `ROLLBACK` itself.
+Otherwise its `CALL` gets 1213". Seen: OK, and no payment. The control has no schema change.
+In the case `begin` it commits by beginning its next transaction.
+It is played on request.
+
+More cases: begin
+"""
+
+import sys
+import threading
+
+from lib import ACCOUNTS, CONTROL, Cluster, failed, must, run, verdict, wait_for
+
+NOTE = "UPDATE note SET seen = seen + 1"
+opening, end = "SET autocommit = 0", "SET autocommit = 1"
+if "begin" in sys.argv:
+    opening, end = "START TRANSACTION", "START TRANSACTION; COMMIT"
+
+cluster = Cluster().create("--lease", "3s", members=1)
+cluster.sql(
+    ACCOUNTS,
+    "CREATE TABLE note (id INT PRIMARY KEY, seen INT); INSERT note VALUES (1, 0)",
+    f"""CREATE PROCEDURE pay() BEGIN
+        {opening};
+        UPDATE account SET balance = balance - 30 WHERE id = 1;
+        BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; {NOTE}; END;
+        {end};
+    END""",
+)
+session, answers = cluster.connect(), []
+with cluster.connect() as holder:
+    must(holder, "BEGIN", NOTE)
+    client = threading.Thread(target=lambda: answers.append(run(session, "CALL pay()") or "OK"))
+    client.start()
+    waiting = "SELECT 1 FROM information_schema.processlist WHERE info LIKE 'UPDATE note%'"
+    wait_for("the note", lambda: cluster.sql(waiting))
+    cluster.sql("DO 0" if CONTROL else "ALTER TABLE account ADD remark TEXT")
+client.join()
+[(balance,)] = cluster.sql("SELECT balance FROM account WHERE id = 1")
+verdict(balance != 70 and not failed(answers[0]), f"the answer was {answers[0]}; the balance is {balance}, of 70")
