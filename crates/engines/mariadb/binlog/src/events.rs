@@ -19,7 +19,10 @@ use crate::coordinates::{File, Names, Point, RULING_BYTES, SERVER_ID, SLOT_BYTES
 use crate::error::Stranded;
 use crate::joining::join;
 use crate::layout::{OPENING_EVENTS, is_crowded, is_shared, lay_out, squeeze};
-use crate::statement::{creates_if_missing, creates_table_with_strictness, with_columns_of, with_definer};
+use crate::statement::{
+    creates_if_missing, creates_table_with_strictness, for_distrustful_replicas, with_columns_of,
+    with_definer,
+};
 use crate::voids::covering;
 use crate::way_back::{guarded, is_about_accounts};
 
@@ -41,7 +44,8 @@ const MAY_IGNORE: u16 = 0x80;
 /// A GTID's flags for a transaction (transactional, may be applied in parallel), and for a statement (stands alone,
 /// may be applied in parallel, DDL).
 const OF_TRANSACTION: u8 = 4 | 8;
-const OF_STATEMENT: u8 = STANDS_ALONE | 8 | 32;
+const OF_STATEMENT: u8 = STANDS_ALONE | 8 | DDL;
+const DDL: u8 = 32;
 const STANDS_ALONE: u8 = 1;
 /// Tells a replica that its `UNTIL` condition is met.
 const UNTIL_REACHED: u32 = 1 << 28;
@@ -193,7 +197,12 @@ impl Encoder {
                         out,
                     )?
                 }
-                None => self.transaction(point, time, &[], out)?,
+                // A replica that filters by table passes over every `ALTER SEQUENCE`, but takes its row. Without that flag it
+                // would take only the next value, and only a higher one.
+                None => match record.sequence_row() {
+                    Some(row) => self.flagged_transaction(point, time, OF_TRANSACTION | DDL, &row, out)?,
+                    None => self.transaction(point, time, &[], out)?,
+                },
             },
             Record::SchemaChange { events, is_provisional, .. } => {
                 self.change = Some((point, time, events.to_vec(), is_provisional))
@@ -237,7 +246,18 @@ impl Encoder {
         rows: &[u8],
         out: &mut Outbox,
     ) -> Result<(), Stranded> {
-        let (gtid, xid) = (self.gtid(point, OF_TRANSACTION), point.position.0.to_le_bytes());
+        self.flagged_transaction(point, time, OF_TRANSACTION, rows, out)
+    }
+
+    fn flagged_transaction(
+        &mut self,
+        point: Point,
+        time: u32,
+        flags: u8,
+        rows: &[u8],
+        out: &mut Outbox,
+    ) -> Result<(), Stranded> {
+        let (gtid, xid) = (self.gtid(point, flags), point.position.0.to_le_bytes());
         let mut group = vec![
             Event { time, kind: GTID, flags: SUPPRESS_USE, body: &gtid },
             Event { time, kind: QUERY, flags: SUPPRESS_USE, body: BEGIN },
@@ -301,7 +321,9 @@ impl Encoder {
         let reworded = match statements.pop() {
             Some((_, temporary)) => Some(with_columns_of(&temporary, &text).ok_or_else(unreadable)?),
             None if self.options.is_closed && is_about_accounts(&text) => Some(guarded(&text)),
-            None => with_definer(&text),
+            None => with_definer(&text).or_else(|| {
+                for_distrustful_replicas(&text).filter(|_| self.options.counts_bytes && error == 0)
+            }),
         };
         if let Some(reworded) = reworded {
             body.truncate(body.len() - text.len());

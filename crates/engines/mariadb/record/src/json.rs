@@ -18,10 +18,12 @@ const ROLLBACK_TO: &[u8] = b"ROLLBACK TO ";
 /// were given a value.
 pub fn to_json(txn: Txn<'_>) -> Result<Json, Error> {
     let mut json = json!({ "position": txn.position, "id": txn.id.to_string(), "time": txn.time.to_string(), "changes": [] });
-    let events = match Record::decode(txn.payload)? {
+    let record = Record::decode(txn.payload)?;
+    let events = match record {
         Record::WriteSet { events, .. } | Record::SchemaChange { events, .. } => events,
         Record::SchemaResult { change, error, message, .. } => {
-            let message = String::from_utf8_lossy(message);
+            let message =
+                String::from_utf8_lossy(if record.sequence_row().is_some() { b"" } else { message });
             json["schema"] = json!({ "op": "result", "of": change, "error": error, "message": message });
             return Ok(json);
         }
@@ -40,7 +42,9 @@ pub fn to_json(txn: Txn<'_>) -> Result<Json, Error> {
         }
         // If there are several statements, the earlier ones only prepare for the last.
         Change::Statement { database, text } => {
-            let [database, text] = [database, text].map(String::from_utf8_lossy);
+            let database = String::from_utf8_lossy(database);
+            let text =
+                binlog::text::decode_statement(text, binlog::collations(events).map(|[client, ..]| client));
             json["schema"] = json!({ "op": "statement", "database": database, "sql": text });
         }
     })

@@ -6,6 +6,7 @@
 
 use std::mem::take;
 
+use synod_mariadb_server::tokens;
 use wsrep::{Sight, Thread};
 
 use crate::client_error::ClientError;
@@ -23,6 +24,8 @@ pub struct Freshness {
     has_spare_wait: bool,
     /// A wait [in hindsight](super::hindsight) has failed, so another would only double the limit.
     pub(super) has_given_up: bool,
+    /// It found its session [at a chosen moment](is_at_chosen_moment). The server hides the transaction while it reads routines.
+    began_at_chosen_moment: bool,
     /// Counted from the current statement.
     unexcused: Option<Unexcused>,
 }
@@ -60,7 +63,10 @@ pub fn before_request(provider: &ProviderState, thread: &Thread) -> Result<(), C
         is_on_primary: provider.standing.term_of(thread).is_ok(),
     };
     let unexcused = thread.with_query(|text| first_unexcused(text, circumstances));
-    session::with(thread, |local| local.freshness.unexcused = unexcused);
+    session::with(thread, |local| {
+        local.freshness.unexcused = unexcused;
+        local.freshness.began_at_chosen_moment = circumstances.is_at_chosen_moment;
+    });
     before_statement(provider, thread)
 }
 
@@ -77,10 +83,15 @@ pub fn before_statement(provider: &ProviderState, thread: &Thread) -> Result<(),
     is_due.map_or(Ok(()), |insists| catch_up(provider, thread, insists))
 }
 
-/// A statement has locked a table, and has yet to read it.
-pub fn before_table(provider: &ProviderState, thread: &Thread) {
+/// A statement has locked a table, and has yet to read it. If that `is_system`, it holds definitions or accounts.
+pub fn before_table(provider: &ProviderState, thread: &Thread, is_system: bool) {
+    // The server takes any statement for a `SELECT` while it reads its own tables.
+    let is_show = |text: &[u8]| tokens(text).next().is_some_and(|verb| verb.eq_ignore_ascii_case(b"show"));
     let is_excused = session::with(thread, |local| local.is_confirmed_later())
-        || (thread.has_lasting_snapshot() && matches!(thread.sight(), Sight::Snapshot(_)));
+        || (thread.has_lasting_snapshot() && matches!(thread.sight(), Sight::Snapshot(_)))
+        || (is_system
+            && thread.with_query(is_show)
+            && session::with(thread, |local| local.freshness.began_at_chosen_moment));
     if !is_excused && let Err(failure) = catch_up(provider, thread, false) {
         answers::refuse(thread, failure);
         thread.interrupt();

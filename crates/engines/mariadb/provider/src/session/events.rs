@@ -30,7 +30,10 @@ pub fn observe(provider: &ProviderState, thread: &Thread, event: Event) {
     match event {
         Event::Connected => connect(provider, thread),
         Event::Began => begin_statement(provider, thread),
-        Event::UsingTable { is_servers, is_system, is_for_writing } => {
+        Event::UsingTable { is_servers, is_system, is_for_writing, names } => {
+            if is_for_writing {
+                unlogged::before_writing(thread, names);
+            }
             if is_for_writing && !is_servers {
                 with(thread, |local| local.id.lock_for_writing());
             }
@@ -125,7 +128,7 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
                 thread.with_query(|query| reads_no_rows(query) && !query.contains(&b'@'));
             local.request.may_have_many = thread.with_query(|query| query.contains(&b';'));
             if local.request.may_have_many || local.was_left_in_transaction || local.is_cut_off {
-                local.request.ends_ahead = thread.with_query(count_ends);
+                local.request.ends_ahead = thread.with_query(|text| count_ends(text, thread));
             }
         }
         local.session.is_busy.store(true, SeqCst);
@@ -166,12 +169,12 @@ fn check_statement(provider: &ProviderState, thread: &Thread) {
 fn use_table(provider: &ProviderState, thread: &Thread, is_servers: bool, is_system: bool) {
     if !is_servers {
         with(thread, |local| {
-            local.id.use_table();
+            local.id.use_table(thread);
             local.request.has_used_table |= !thread.is_in_prepare_request();
         });
     }
     unlogged::before_table(thread);
-    let catch_up = || freshness::before_table(provider, thread);
+    let catch_up = || freshness::before_table(provider, thread, is_system);
     if is_system && thread.is_remote() && provider.schema.connection() != Some(thread.connection()) {
         system_tables::enter(&with(thread, |local| local.session.clone()), thread, catch_up);
     } else {

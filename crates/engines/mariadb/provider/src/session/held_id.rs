@@ -12,13 +12,16 @@
 //! Some statements may be a payment that came to nothing, or only a step before the payment: a `SELECT` of a function that can
 //! write, for one. Neither `aborted` nor `committed` would be true of both. Such a statement spends nothing, but makes the ID
 //! *doubtful*: a commit goes under its sequel, and a client that asks again gets a new one. If the statement has succeeded,
-//! that question also makes the old one `unclear`.
+//! the old one shares the fate of the new one, but reads `unclear` after its commit.
 
 use synod_types::TxnId;
 use wsrep::Thread;
 
 use crate::commit::sequencer::Reservation;
 use crate::session::statements::assigns;
+
+/// A session that checks and asks again without ever committing keeps no more replaced IDs than this.
+const MAX_FORMER: usize = 64;
 
 #[derive(Default)]
 pub struct HeldId {
@@ -46,6 +49,10 @@ pub struct HeldId {
     could_transaction_write: bool,
     /// Whether that statement has entered a stored program.
     has_run_program: bool,
+    /// Whether that program has used a table with `autocommit`.
+    has_program_looked: bool,
+    /// Whether it has gone on from that to another transaction.
+    is_after_look: bool,
     /// Whether the client's current statement has asked for it.
     was_asked_for: bool,
     /// Whether it is spent at the end of the client's statement, unless that commits.
@@ -149,9 +156,23 @@ impl HeldId {
         !may_be_for_payment || (ends_request && !self.could_write && (!is_under_way || is_told()))
     }
 
-    /// The ID, if the session's next transaction may be its own or somebody else's.
+    /// Ties an ID from [`take_ambiguous`](Self::take_ambiguous) to the one that has replaced it. Returns the oldest, if there are too many.
+    pub fn keep_former(&mut self, mut old: Reservation) -> Option<Reservation> {
+        let new = self.reservation.as_mut().filter(|it| it.id.epoch == old.id.epoch)?;
+        new.former = std::mem::take(&mut old.former);
+        new.former.push(old);
+        (new.former.len() > MAX_FORMER).then(|| new.former.remove(0))
+    }
+
+    /// How many are tied to it.
+    pub fn formers(&self) -> usize {
+        self.reservation.as_ref().map_or(0, |it| it.former.len())
+    }
+
+    /// The latest ID of which it is unknown whether the session's next transaction is its own or somebody else's.
     pub fn doubtful(&self) -> Option<TxnId> {
-        self.get().filter(|_| self.is_doubtful)
+        let held = self.reservation.as_ref()?;
+        if self.is_doubtful { Some(held.id) } else { held.former.last().map(|it| it.id) }
     }
 
     pub fn get(&self) -> Option<TxnId> {
@@ -160,13 +181,12 @@ impl HeldId {
 
     /// The session itself looks `id` up. If it holds that only for a sequel, it lets it go, or the lookup would close it.
     pub fn before_lookup(&mut self, thread: &Thread, id: TxnId) {
-        if self.outlived() == Some(id)
-            && !self.has_run_program
-            && !thread.is_writing()
-            && !thread.has_written()
-        {
-            self.reservation = None;
+        if self.has_run_program || thread.is_writing() || thread.has_written() {
+            return;
         }
+        let is_outlived = self.outlived() == Some(id);
+        self.reservation.take_if(|_| is_outlived);
+        self.reservation.iter_mut().for_each(|held| held.former.retain(|it| it.id != id));
     }
 
     /// Has any commit go under the ID's sequel.
@@ -180,6 +200,9 @@ impl HeldId {
         let is_over = || thread.is_autocommitting() && !thread.is_transaction_running();
         self.is_outlived |=
             self.has_lost_work && self.is_for_whole_statement && self.has_run_program && is_over();
+        // That transaction may have been the look at a balance that declines the payment, and the next only a note of that.
+        self.is_after_look |=
+            self.has_program_looked && self.is_for_whole_statement && thread.is_run_by_program() && is_over();
     }
 
     /// Must come before anything else is noted, since a stored program may be about to end the client's transaction.
@@ -194,7 +217,7 @@ impl HeldId {
 
     /// The ID, if it cannot speak for the transaction that is about to commit.
     pub fn outlived(&self) -> Option<TxnId> {
-        self.get().filter(|_| self.is_outlived || self.is_doubtful)
+        self.get().filter(|_| self.is_outlived || self.is_doubtful || self.is_after_look)
     }
 
     /// The transaction has been rolled back. That is a loss if it had written, or has met an error.
@@ -209,7 +232,7 @@ impl HeldId {
     pub fn take(&mut self) -> Option<Reservation> {
         (self.is_outlived, self.is_given_again, self.is_doubtful) = (false, false, false);
         (self.is_for_whole_statement, self.is_for_clients_transaction) = (false, false);
-        self.has_failed = false;
+        (self.has_failed, self.is_after_look) = (false, false);
         self.has_used_table = false;
         self.reservation.take()
     }
@@ -283,7 +306,8 @@ impl HeldId {
         self.has_used_table = false;
     }
 
-    pub fn use_table(&mut self) {
+    pub fn use_table(&mut self, thread: &Thread) {
+        self.has_program_looked |= thread.is_run_by_program() && thread.is_autocommitting();
         self.has_used_table = true;
     }
 
@@ -388,6 +412,10 @@ impl HeldId {
         let (may_go_on, may_be_step) =
             (self.may_client_go_on(), self.may_come_before_payment(ending.has_failed));
         (self.could_write, self.could_transaction_write) = (false, false);
+        self.has_program_looked = false;
+        if std::mem::take(&mut self.is_after_look) && self.is_open() {
+            self.cast_doubt();
+        }
         self.was_denied |= ending.is_denied;
         self.was_manual = !ending.is_autocommitting;
         (self.was_asked_for, self.has_lost_work, self.has_run_program) = (false, false, false);

@@ -107,7 +107,7 @@ impl Thread {
     }
 
     /// Whether the session's `sql_mode` has this word.
-    pub(crate) fn has_sql_mode(&self, word: &[u8]) -> bool {
+    pub fn has_sql_mode(&self, word: &[u8]) -> bool {
         Variable::SQL_MODE.read(self, SESSION).split(|&byte| byte == b',').any(|it| it == word)
     }
 
@@ -140,6 +140,12 @@ impl Thread {
     /// The name of the session's time zone.
     pub fn time_zone(&self) -> Vec<u8> {
         Variable::TIME_ZONE.read(self, SESSION)
+    }
+
+    /// Whether that is not the server's. A member's system is in UTC, which drivers and dumps name otherwise.
+    pub fn has_own_time_zone(&self) -> bool {
+        let zones = [SESSION, GLOBAL].map(|scope| Variable::TIME_ZONE.read(self, scope));
+        zones[0] != zones[1] && !zones.iter().all(|it| matches!(&it[..], b"SYSTEM" | b"+00:00" | b"UTC"))
     }
 
     /// Whether the client sends its statements in UTF-8.

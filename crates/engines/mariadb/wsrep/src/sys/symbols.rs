@@ -49,6 +49,8 @@ symbols! {
     reset_outcome = "_ZN16Diagnostics_area22reset_diagnostics_areaEv": unsafe extern "C" fn(Opaque),
     set_error = "_ZN16Diagnostics_area16set_error_statusEjPKcS1_RK27Sql_user_condition_identityPK13Sql_condition":
         unsafe extern "C" fn(Opaque, c_uint, *const c_char, *const c_char, &Opaque, Opaque),
+    send_error = "_ZN8Protocol10send_errorEjPKcS1_":
+        unsafe extern "C" fn(Opaque, c_uint, *const c_char, *const c_char) -> bool,
     has_rows_left = "_Z26bulk_parameters_iterationsP3THD": unsafe extern "C" fn(Opaque) -> bool,
     is_connection_alive = "_Z23thd_is_connection_aliveP3THD": unsafe extern "C" fn(Opaque) -> bool,
     copy_key = "_Z8key_copyPhPKhPK6st_keyjb": unsafe extern "C" fn(*mut u8, Opaque, Opaque, c_uint, bool),
@@ -75,6 +77,7 @@ symbols! {
     wsrep_thd_transaction_id: unsafe extern "C" fn(Opaque) -> u64,
     must_sync_wait = "_Z20wsrep_must_sync_waitP3THDj": unsafe extern "C" fn(Opaque, c_uint) -> bool,
     wsrep_on: unsafe extern "C" fn(Opaque) -> c_char,
+    after_switch = "_Z15wsrep_on_updateP7sys_varP3THD13enum_var_type": unsafe extern "C" fn(Opaque, Opaque, c_int) -> bool,
     wsrep_thd_is_local_toi: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_is_applying: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_is_local: unsafe extern "C" fn(Opaque) -> c_char,
