@@ -30,7 +30,7 @@ pub mod orphaned;
 pub mod outcome;
 pub mod pacing;
 pub mod primary;
-mod recovery;
+pub mod recovery;
 pub mod rehearsal;
 pub mod replica;
 pub mod reply_gate;

@@ -69,6 +69,12 @@ fn select(provider: &ProviderState, query: &'static str) -> Option<u64> {
     Sql::spawn(&provider.server, "synod-footprint", sum).ok()?.join().expect("a panic ends the process")
 }
 
+/// Makes InnoDB's part of the change durable before the new definition is, since a recovery takes that for proof of the whole.
+/// InnoDB itself flushes only as far as its dictionary has changed, and `AUTO_INCREMENT` is not in there.
+pub fn keep_table(provider: &ProviderState) {
+    flush(provider, provider.sql_thread.flushed());
+}
+
 /// Records how the change has ended, and then makes its position durable. In the other order, a crash in between would
 /// leave a position beyond a change whose errors are lost.
 pub fn finish(provider: &ProviderState, tip: Tip, outcome: Outcome) {

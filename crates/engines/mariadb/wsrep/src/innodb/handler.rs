@@ -88,6 +88,7 @@ const OURS: Methods = Methods {
     release,
     plan_alter,
     build,
+    end_alter,
 };
 
 struct Subclass {
@@ -341,6 +342,18 @@ unsafe extern "C" fn plan_alter(table: Opaque, new: Opaque, plan: Opaque) -> c_i
 unsafe extern "C" fn build(table: Opaque, new: Opaque, plan: Opaque) -> bool {
     // SAFETY: see above.
     guarded(|| build::in_place(|| unsafe { (subclass().own.build)(table, new, plan) }))
+}
+
+/// Such an `ALTER TABLE` has InnoDB commit its part, or undo it.
+unsafe extern "C" fn end_alter(table: Opaque, new: Opaque, plan: Opaque, commits: bool) -> bool {
+    guarded(|| {
+        // SAFETY: see above.
+        let has_failed = unsafe { (subclass().own.end_alter)(table, new, plan, commits) };
+        if commits && !has_failed {
+            crate::schema::definition::note_defined();
+        }
+        has_failed
+    })
 }
 
 /// A statement needs a second cursor on a table.

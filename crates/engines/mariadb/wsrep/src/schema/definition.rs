@@ -60,6 +60,8 @@ thread_local! {
     static WANTS_REBUILD: Cell<bool> = const { Cell::new(false) };
     /// The last statement to which that has added [`RECREATE`].
     static REBUILDER: Cell<Option<u64>> = const { Cell::new(None) };
+    /// The last statement that has come to [`Step::Defined`].
+    static DEFINER: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 /// Some thread is about to open this file.
@@ -175,7 +177,19 @@ pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl Fn() -
     if !unsafe { may_define(table, create_info, None, Some(Method::Copy)) } {
         return FAILED;
     }
-    own()
+    let error = own();
+    if error == 0 && Thread::current().is_creating_table() {
+        note_defined();
+    }
+    error
+}
+
+/// InnoDB has made a table for `CREATE TABLE`, or has altered one in place.
+pub(crate) fn note_defined() {
+    let thread = Thread::current();
+    if thread.is_changing_schema() && DEFINER.replace(Some(thread.statement())) != Some(thread.statement()) {
+        allows(Step::Defined);
+    }
 }
 
 /// Has InnoDB make the table of the current [`Step::Defining`] anew, if it would add a `FULLTEXT` index to the present one.

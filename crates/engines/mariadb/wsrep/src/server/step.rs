@@ -13,6 +13,9 @@ pub enum Step<'a> {
     Creating,
     /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
     Defining(&'a NewTable),
+    /// Note in the server's own log that InnoDB has made the table of a schema change, or has altered it in place. A crash no
+    /// longer undoes the definition after that. This comes only for the first of a table's partitions, and cannot be refused.
+    Defined,
     /// Go on with a schema change that has given a sequence a new row. This cannot be refused.
     AlteredSequence {
         /// The database and the name, each with a NUL behind it.

@@ -61,6 +61,7 @@ methods! {
     release = "_ZN7handler10unbind_psiEv": fn() -> (),
     plan_alter = "_ZN7handler32check_if_supported_inplace_alterEP5TABLEP18Alter_inplace_info": fn(Opaque, Opaque) -> c_int,
     build = "_ZN7handler32check_if_supported_inplace_alterEP5TABLEP18Alter_inplace_info" + 2: fn(Opaque, Opaque) -> bool,
+    end_alter = "_ZN7handler32check_if_supported_inplace_alterEP5TABLEP18Alter_inplace_info" + 3: fn(Opaque, Opaque, bool) -> bool,
 }
 
 /// Where InnoDB's method table has those methods, and how many words it has.
