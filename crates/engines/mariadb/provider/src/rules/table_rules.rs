@@ -30,6 +30,9 @@ fn check_as_read(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> 
             "Synod cannot read the table's definition; try ALTER TABLE ... FORCE",
         ));
     };
+    if definition.is_sequence && original_definition(table).is_some_and(|it| !it.is_sequence) {
+        return Err(disguised_sequence());
+    }
     keyless::check_table(catalog, table, &definition)?;
     // Sessions share an open table, whose default keeps a pointer to the variable of a session that may have ended.
     if definition.defaults.iter().any(|(_, default)| names_user_variable(default)) {
@@ -94,6 +97,11 @@ fn check_as_read(catalog: Catalog, table: &NewTable) -> Result<(), ClientError> 
         Some(why) if has_rows(catalog, table, EMPTY_WAIT) => Err(ClientError::unrepeatable(why)),
         _ => Ok(()),
     }
+}
+
+/// The server refuses a cached sequence only in the statements that are named for sequences.
+pub fn disguised_sequence() -> ClientError {
+    ClientError::unrepeatable("the table would be a sequence; use CREATE SEQUENCE")
 }
 
 /// A virtual column's constants are in the server's time zone, but an `ALTER TABLE` would fill its index in the session's.

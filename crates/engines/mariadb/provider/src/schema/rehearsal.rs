@@ -11,7 +11,7 @@
 use std::cell::Cell;
 use std::time::SystemTime;
 
-use synod_mariadb_server::{REHEARSAL, meaning, tokens};
+use synod_mariadb_server::{Definition, REHEARSAL, meaning, tokens};
 use wsrep::{NewTable, Sql, SqlError, Thread};
 
 use crate::client_error::{self, ClientError};
@@ -93,6 +93,13 @@ pub fn check(provider: &ProviderState, thread: &Thread, events: &[u8]) -> Result
     let rehearsing =
         rehearsing.map_err(|error| ClientError::new(client_error::UNAVAILABLE, error.to_string()))?;
     match rehearsing.join().expect("a panic ends the process") {
+        // The server gives it a cache, and its row only after the table, so that a crash could leave it without one.
+        Ok(Some(table))
+            if !thread.is_creating_sequence()
+                && Definition::parse(&table.definition).is_some_and(|it| it.is_sequence) =>
+        {
+            Err(table_rules::disguised_sequence())
+        }
         Ok(Some(table)) => {
             COPY.set(is_copy.then(|| (thread.statement(), meaning(table.definition.clone()))));
             table_rules::check(provider.catalog(), &table).map(|()| replaces)
