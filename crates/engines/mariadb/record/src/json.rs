@@ -21,10 +21,19 @@ pub fn to_json(txn: Txn<'_>) -> Result<Json, Error> {
     let record = Record::decode(txn.payload)?;
     let events = match record {
         Record::WriteSet { events, .. } | Record::SchemaChange { events, .. } => events,
-        Record::SchemaResult { change, error, message, .. } => {
+        Record::SchemaResult { change, error, message, is_void, dropped, .. } => {
             let message =
                 String::from_utf8_lossy(if record.sequence_row().is_some() { b"" } else { message });
             json["schema"] = json!({ "op": "result", "of": change, "error": error, "message": message });
+            if is_void {
+                json["schema"]["void"] = true.into();
+            }
+            let views = record.dropped_views().unwrap_or_default();
+            for (field, names) in [("dropped_tables", dropped), ("dropped_views", views)] {
+                if !names.is_empty() {
+                    json["schema"][field] = String::from_utf8_lossy(names).into();
+                }
+            }
             return Ok(json);
         }
     };
