@@ -102,7 +102,7 @@ impl Session {
                     variables.set_names(charset, collation.as_deref())?
                 }
                 Setting::Isolation(level) => variables.set("transaction_isolation", &Value::from(*level))?,
-                Setting::Access { read_only, session: true } => variables.read_only = *read_only,
+                Setting::Access { read_only, session: true } => variables.set_read_only(*read_only),
                 Setting::Access { .. } if !matches!(self.state, State::Idle) => {
                     return Err(Error::in_transaction());
                 }

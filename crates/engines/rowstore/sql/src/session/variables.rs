@@ -59,7 +59,7 @@ use VariableKind::{Agreed, Count, Fixed, Kept, OnReplica, Switch, SynodRead};
 const CHARSET: VariableKind = Agreed("utf8mb4", is_charset);
 const COLLATION: VariableKind = Agreed("utf8mb4_bin", is_collation);
 const ISOLATION: VariableKind = Agreed("REPEATABLE-READ", |level| level == "repeatable-read");
-const ACCESS: VariableKind = Switch(|it| it.read_only, |it, on| it.read_only = on);
+const ACCESS: VariableKind = Switch(|it| it.read_only, Variables::set_read_only);
 const NEVER: VariableKind = Kept(Number(MAX_WAIT.as_secs() as i64));
 
 /// In order of name.
@@ -237,6 +237,11 @@ impl Variables {
     pub fn idle_timeout(&self, in_transaction: bool) -> Duration {
         let is_stricter = in_transaction && !self.idle_in_transaction.is_zero();
         if is_stricter { self.idle.min(self.idle_in_transaction) } else { self.idle }
+    }
+
+    /// As on MariaDB, this overrides what was said of the next transaction alone.
+    pub fn set_read_only(&mut self, read_only: bool) {
+        (self.read_only, self.next_read_only) = (read_only, None);
     }
 
     pub fn next_is_read_only(&self) -> bool {
