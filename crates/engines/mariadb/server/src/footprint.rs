@@ -19,7 +19,15 @@ use crate::half_drop::are_unknown;
 use crate::{Stamp, definitions, tokens};
 
 /// How the statements begin that the server makes atomic. Each changes a definition or a table's ID, or else no row.
-const ALTERATIONS: [&str; 4] = ["alter table ", "create index ", "create unique index ", "drop index "];
+const ALTERATIONS: [&str; 7] = [
+    "alter table ",
+    "alter online table ",
+    "create index ",
+    "create unique index ",
+    "create fulltext index ",
+    "create spatial index ",
+    "drop index ",
+];
 const OTHER_ATOMIC: [&str; 5] =
     ["create table ", "drop table ", "rename table ", "rename tables ", "truncate "];
 /// With one of these, a statement may move rows between files and leave the definitions as they are.
@@ -68,7 +76,7 @@ impl Footprint {
         let words = words(statement);
         let tables = named(dir, &words)?;
         // The server's recovery leaves any change of a partitioned table half done, even after a kill.
-        if tables.iter().any(|table| table.with_extension("par").exists()) {
+        if tables.iter().any(|table| may_name(statement, table) && table.with_extension("par").exists()) {
             return Ok(None);
         }
         Ok(Some(Self { stamp, sum: sum(dir, &tables)?, words, foreign_keys: None, newest_table: None }))
@@ -172,8 +180,7 @@ fn start_of(statement: &[u8]) -> Vec<u8> {
 
 /// Whether `statement` changes tables and nothing else, be it atomic or not.
 pub fn is_about_tables(statement: &[u8]) -> bool {
-    let (start, others) =
-        (start_of(statement), ["alter ignore table ", "alter online table ", "drop tables ", "optimize "]);
+    let (start, others) = (start_of(statement), ["alter ignore table ", "drop tables ", "optimize "]);
     ALTERATIONS.iter().chain(&OTHER_ATOMIC).chain(&others).any(|it| start.starts_with(it.as_bytes()))
 }
 
@@ -183,8 +190,7 @@ fn is_of_atomic_kind(statement: &[u8]) -> bool {
     let drops_several = start.starts_with(b"drop table ") && statement.contains(&b',');
     let is_unseen = words(statement).iter().any(|word| UNSEEN.contains(&word.as_str()));
     // The server's recovery of an `ALTER TABLE` looks for the table under its new name in the wrong database.
-    let may_move =
-        start.starts_with(b"alter table ") && renames_table(statement) && statement.contains(&b'.');
+    let may_move = start.starts_with(b"alter ") && renames_table(statement) && statement.contains(&b'.');
     is_listed && !drops_several && !is_unseen && !may_move
 }
 
@@ -211,6 +217,13 @@ fn named(dir: &Path, words: &BTreeSet<String>) -> io::Result<Vec<PathBuf>> {
 fn is_named(file: &Path, words: &BTreeSet<String>) -> bool {
     let table = file.file_stem().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
     words.contains(&table) || table.contains('@')
+}
+
+/// However a statement spells a table's name, it has the characters that come before the first `@` in that of its file.
+fn may_name(statement: &[u8], file: &Path) -> bool {
+    let table = file.file_stem().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
+    let start = table.split('@').next().unwrap_or_default();
+    String::from_utf8_lossy(statement).to_ascii_lowercase().contains(start)
 }
 
 pub(crate) fn sum(dir: &Path, tables: &[PathBuf]) -> io::Result<u64> {
@@ -277,12 +290,18 @@ mod tests {
     #[test]
     fn a_statement_that_a_crash_can_split_has_none() {
         let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("bank")).unwrap();
+        for extension in ["frm", "par"] {
+            fs::write(dir.path().join(format!("bank/Audit@002dlog.{extension}")), "").unwrap();
+        }
         for statement in [
             "DROP TABLE a, b",
             "DROP DATABASE bank",
             "/* CREATE TABLE */ CREATE OR REPLACE TABLE a (id INT PRIMARY KEY)",
             "ALTER TABLE a EXCHANGE PARTITION p WITH TABLE b",
             "ALTER TABLE a ADD v INT, RENAME TO archive.a",
+            "ALTER ONLINE TABLE a RENAME TO archive.a",
+            "TRUNCATE `Audit-log`",
             "GRANT SELECT ON bank.* TO reader",
         ] {
             let footprint = Footprint::take(dir.path(), Stamp::default(), statement.as_bytes()).unwrap();
