@@ -14,7 +14,7 @@ use crate::{PortBlock, Processes};
 const DEPTH: u32 = 2;
 /// How much of each process's messages a failed test shows.
 const LAST_LINES: usize = 60;
-/// A test that keeps its home for so long hangs. The slowest takes a few minutes.
+/// A test that keeps its home for so long hangs. The slowest takes a few minutes, unless it is given more seeds.
 const LIFETIME: Duration = Duration::from_secs(15 * 60);
 
 /// An empty folder. Dropping it kills every cluster inside and, if the test failed, prints the end of their messages.

@@ -57,8 +57,6 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
         let (thread, event) = unsafe { (Thread::new(thread), &*event) };
         // SAFETY: general events name their command with a C string, unless the server has no name for it.
         let command = || if event.command.is_null() { c"" } else { unsafe { CStr::from_ptr(event.command) } };
-        let is_outdated =
-            (class == GENERAL && event.kind == STATUS).then_some(event.error == NEEDS_PREPARING);
         let event = match (class, event.kind) {
             (GENERAL, LOG) => {
                 // Under `LOCK TABLES`, no table is unlocked between a procedure's arguments and its first statement.
@@ -149,9 +147,6 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             && (ends_request || !thread.is_nested())
         {
             cleared::end_statement(ends_request);
-        }
-        if let Some(is_outdated) = is_outdated {
-            crate::session::repreparing::end_statement(&thread, is_outdated);
         }
     });
 }

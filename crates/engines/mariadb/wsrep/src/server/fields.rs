@@ -172,12 +172,6 @@ impl Fields {
         unsafe { !is_own_arena(thread, self.arena) }
     }
 
-    /// The address of the current statement's `LEX`, and where that has the kind of statement.
-    pub fn parse(&self, thread: &Thread) -> (usize, *mut i32) {
-        // SAFETY: the search has shown where both are.
-        unsafe { (thread.0.cast::<usize>().add(self.command[0]).read(), command_field(thread, self.command)) }
-    }
-
     /// Runs `work` as if the thread's statement were a `SELECT`. It must not begin another.
     pub fn as_select<T>(&self, thread: &Thread, work: impl FnOnce() -> T) -> T {
         // SAFETY: the search has shown where the field is, which only this thread changes.

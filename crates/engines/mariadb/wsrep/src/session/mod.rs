@@ -8,7 +8,6 @@ pub(crate) mod gtids;
 pub(crate) mod interruptions;
 pub(crate) mod locking_reads;
 pub(crate) mod logins;
-pub(crate) mod repreparing;
 pub(crate) mod returning;
 pub(crate) mod status;
 pub(crate) mod switch;

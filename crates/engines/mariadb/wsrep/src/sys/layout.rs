@@ -74,8 +74,6 @@ pub(crate) const ENTRY_TABLE: usize = 264;
 /// `THD::bulk_param`, which `batches::prove` tries out, and more bytes than its `Prepared_statement` has.
 pub(crate) const THREAD_BATCH_WORD: usize = 1889;
 pub(crate) const PREPARED_BYTES: usize = 4096;
-/// Its pointer to its `LEX` is searched for among this many words from its arena's start.
-pub(crate) const PREPARED_PARSE_WORDS: usize = 16;
 /// `THD::state_flags`, which `hazards::install` tries out.
 pub(crate) const THREAD_TABLE_FLAGS: usize = 304;
 /// The state of a `Query_arena`. `find_fields` prepares a statement.
