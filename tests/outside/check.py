@@ -9,13 +9,14 @@ import re
 import sqlite3
 import sys
 import zlib
+from datetime import datetime
 from pathlib import Path
 
 sys.dont_write_bytecode = True
 import known
 import workload
 from contention import ContentionCheck
-from service import DENIALS, ServiceCheck, denials, highest_before
+from service import ServiceCheck, highest_before
 
 CHECKED = dict(
     B1="acknowledged commits last",
@@ -128,11 +129,17 @@ def load(folder):
     history["skipped"] = [
         int(pos) for pos in re.findall(r"position (\d+) is partly trimmed", Path(folder, "tail.out").read_text())
     ]
-    for path in Path(folder).glob("store?.out"):
+    for path in [*Path(folder).glob("store?.out"), *Path(folder).glob("log?.out")]:
         marks = re.findall(r"^### (\S+) (.*)$", path.read_text(errors="replace"), flags=re.MULTILINE)
-        for (t0, first), (t1, second) in itertools.pairwise(marks):
-            if (first, second) == ("failed disk", "booted"):
-                history["power cut"].append(dict(at=int(path.stem[-1]), t0=float(t0), t1=float(t1)))
+        for (t0, first), (t1, _) in itertools.pairwise([*marks, ("inf", "")]):
+            if first == "failed disk":
+                history["failed disk"].append(dict(at=int(path.stem[-1]), t0=float(t0), t1=float(t1)))
+    for path in Path(folder).glob("log?.out"):  # An epoch without a write is known to no client, and is not in the log.
+        output = path.read_text(errors="replace")
+        for when, number in re.findall(r"(\d{4}-\S+) +INFO leading epoch (\d+),", output):
+            if f"granted the lease of epoch {number} " in output:
+                since = datetime.fromisoformat(when).timestamp() - history["meta"][0]["wall"]
+                history["lease"].append(dict(at=int(path.stem[-1]), epoch=int(number), t1=since))
     return history
 
 
@@ -168,7 +175,7 @@ class Check(ServiceCheck):
         super().__init__(history)
         if history["final"]:
             self.rows(), self.order(), self.sequels(), self.outcomes(), self.reads(), self.replay(), self.schema()
-        ContentionCheck(history, self.hold)
+        ContentionCheck(history, self.hold, self.is_calm)
 
     def rows(self):
         """The final rows of every member. From here on, the first member's lists are the truth."""
@@ -226,13 +233,14 @@ class Check(ServiceCheck):
                 )
         self.noted = set(first["failures"])
         for w in self.h["write"]:
-            committed = w["op"] in self.places or w["op"] in self.noted
+            # The procedure's own error comes after its note, and denies only the payment.
+            committed = w["op"] in self.places or w["op"] in self.noted and w.get("code") != 1644
             if self.engine == "postgres" and w.get("code") == 1180:
                 self.hold("D21 D28", committed, "08007, though nothing was committed", w)
-            if w["result"] == "not sent" or w["result"] == "error" and (w["code"] in denials(w) or self.is_cut(w)):
+            if w["result"] == "not sent" or w["result"] == "error" and w["code"] != 1180:
                 self.hold(
                     "B4 D20"
-                    + " D30" * (w.get("code") in (1317, 1927))
+                    + " D30" * (w.get("code") in (1317, 1927, 1969, 3024))
                     + " D2" * ("ignored" in w)
                     + " B5" * (w.get("code") == 1290 and bool(w["txn"])),
                     not committed,
@@ -295,11 +303,12 @@ class Check(ServiceCheck):
         self.known_at = {w["op"]: w["t1"] for w in self.acked}
         for lookup in self.h["lookup"]:
             w, status = self.by_txn.get(lookup["txn"]), lookup["status"]
+            is_early = status == "pending" and not lookup.get("final") and not self.is_calm(lookup)
             if status == "unclear":
                 is_shown = bool(w) and (failed_first(w) or w["op"] in self.noted)
                 self.hold("D22", is_shown, "unclear, though nothing shows that a first transaction failed", lookup, w)
             if w and w["op"] in self.noted:
-                is_true = status == "unclear" or status == "pending" and not lookup.get("final")
+                is_true = status == "unclear" or is_early
                 self.hold("D25", is_true, f"a call that committed a note reads {status}", lookup, w)
                 self.hold(
                     "B15",
@@ -308,7 +317,7 @@ class Check(ServiceCheck):
                     lookup,
                     w,
                 )
-            elif w and (status != "pending" or lookup.get("final")):
+            elif w and not is_early:
                 truth = "aborted" if w["op"] not in self.places else "unclear" if failed_first(w) else "committed"
                 self.hold(
                     "B15 D22" + " D24" * ("races" in lookup) + " D25" * w["shape"].startswith("call"),
@@ -491,8 +500,8 @@ class Check(ServiceCheck):
         )
         logged = {entry["txn"] for entry in self.h["log"]}
         for change in self.h["schema"]:
-            if change["status"] is None:
-                return  # the cluster never said
+            if not self.hold("B15 D22", change["status"], "a schema change's lookup was never answered", change):
+                break
             is_unanswered = change["result"] == "no answer" or change.get("code") == 1180
             is_void = change["txn"] in failed or self.mariadb and is_unanswered and change["txn"] in logged
             truths = ["committed" if change["took"] else "void" if is_void else "aborted"]
@@ -507,13 +516,13 @@ class Check(ServiceCheck):
             )
             self.hold(
                 "D12 D20",
-                not (change["took"] and (change.get("code") in DENIALS or self.is_cut(change))),
+                not (change["took"] and change["result"] == "error" and change["code"] != 1180),
                 "a refused schema change took effect",
                 change,
             )
             if change["took"]:
                 objects = objects - set(change["removes"]) | set(change["adds"])
-        for final in self.h["final"] if self.h["schema"] else ():
+        for final in self.h["final"] if self.h["schema"] and all(it["status"] for it in self.h["schema"]) else ():
             self.hold(
                 "D12",
                 set(final["objects"]) == objects,
@@ -566,6 +575,8 @@ def main(folder):
     lines.append(
         "BROKEN: " + " ".join(it for it in CHECKED if it in check.broken)
         if check.broken
+        else "Nothing broke, but a check was cut short."
+        if h["cut short"]
         else "Every promise that was checked held."
     )
     new = {what for kinds in check.broken.values() for what in kinds if not known.issue(meta["engine"], what)}
@@ -573,7 +584,7 @@ def main(folder):
         lines.append(f"NEW: {sorted(new)}" if new else "Each of them looks like a known issue.")
     print(*lines, sep="\n", flush=True)
     Path(folder, "verdicts.txt").write_text("\n".join(lines) + "\n")
-    return 1 if new else 3 if check.broken else 0
+    return 1 if new else 2 if h["cut short"] else 3 if check.broken else 0
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ from contended import ALONE, DATABASE, FULL, HOT, PLAIN, UPKEEP, WINDOW, final_c
 from dialects import DIALECTS
 from faults import together
 from record import READER_PORT, ROUTER, History, background, now
+from service import CLOSED, is_lost
 from sessions import ERRORS, FAILURES, code
 
 PROCESSES, SHARE_OF_KILLS = 2, 0.1
@@ -90,6 +91,7 @@ class Client:
             self.t = t = dict(
                 e="txn", at=self.at, offset=self.offset, shape="connect", obs=[], keys=[], result="not sent", t0=now()
             )
+            t["mode"] = self.mode
             try:
                 self.s = self.s or self.connect()
                 t.update(role=self.s.role, epoch=self.s.epoch, strong=self.s.strong, t0=now())
@@ -100,10 +102,10 @@ class Client:
             except (*FAILURES, Declined) as error:
                 if not isinstance(error, Declined):
                     t.update(code=code(error), text=str(error)[:240], failed=now())
-                    if t["result"] == "no answer" and t["code"] < 2000:
+                    if t["result"] == "no answer" and not is_lost(t["code"]):
                         t["result"] = "error"
                 try:
-                    if t.get("code", 0) >= 2000 or t.get("way") == "handler":
+                    if is_lost(t.get("code", 0)) or t.get("way") == "handler":
                         raise OSError
                     self.s.query("ROLLBACK" + "; SET autocommit = 1" * (not self.P))
                 except (AttributeError, *FAILURES):
@@ -115,7 +117,7 @@ class Client:
                 if self.s:
                     self.s.drop()
                 self.s = None
-            if t["shape"] != "connect" or t.get("code", 0) < 2000:
+            if t["shape"] != "connect" or t.get("code") not in CLOSED:
                 self.shared.emit(**t)
             if t.get("txn") and t["keys"] and (t["result"] != "ok" or random.random() < 0.02):
                 self.shared.doubts.append(t["txn"])

@@ -5,10 +5,9 @@ import collections
 import itertools
 
 from contended import HOT
-from service import DOCUMENTED, epoch, highest_before, kind_of_error
+from service import highest_before, is_documented, kind_of_error
 
 NEVER = float("inf")
-ASKED_FOR = {1094, 1969, 3024}  # a KILL that came too late, and deadlines
 
 
 def holds(value, sign, bound):
@@ -27,7 +26,8 @@ def leader(number):
 class ContentionCheck:
     """Gives its verdicts to `hold`. A `t` is a transaction, and an `o` one of its observations."""
 
-    def __init__(self, history, hold):
+    def __init__(self, history, hold, is_calm):
+        self.is_calm = is_calm
         self.h, self.engine = history, history["meta"][0]["engine"]
         self.hold = lambda promises, holds, what, *evidence: hold(promises, holds, "contenders: " + what, *evidence)
         self.ops = {t["op"]: t for t in history["txn"] if "op" in t}
@@ -41,9 +41,9 @@ class ContentionCheck:
         for t in h["txn"]:
             if t.get("code") == 0:
                 self.hold("D1 D7 D28", False, f"a row or a value is missing, on a {t.get('role')} ({t['shape']})", t)
-            elif t.get("code", 2000) < 2000:
-                is_due = t["code"] in DOCUMENTED | ASKED_FOR or "serializable mode in a hot standby" in t["text"]
-                self.hold("D28", is_due, f"{kind_of_error(t)} ({t['shape']})", t)
+            elif "code" in t:
+                is_due = is_documented(t) or "serializable mode in a hot standby" in t["text"]
+                self.hold("D28", is_due, f"{kind_of_error(h, t)} ({t['shape']})", t)
             if t.get("code") == 1180 and t.get("txn") and t["result"] == "error" and self.engine != "postgres":
                 self.hold("D21", t["txn"] in t["text"], "1180 lacks the ID", t)
             if "role_now" in t:
@@ -51,17 +51,21 @@ class ContentionCheck:
         for it in h["login"]:
             if not it["at"] and not it["offset"]:
                 self.hold("D31", it["role"] == "primary", f"the router led to a {it['role']}", it)
-        acknowledged = highest_before((t["acked"], t["epoch"] or 0) for t in h["txn"] if t["result"] == "ok")
-        seen = [(t["t0"], t["epoch"]) for t in h["txn"] if t.get("epoch")]
-        seen += [(w["t0"], epoch(w["txn"])) for w in h["write"] if w["txn"]]
-        began = {number: t0 for t0, number in sorted(seen, reverse=True)}
-        for it in h["healthy primary"]:
-            epochs = [e for e, since in began.items() if e >= acknowledged(it["t0"]) and since < it["t1"] + 10]
-            self.hold("D54", it["at"] in map(leader, epochs), "/health/primary passes on another member", it)
+        self.health()
         for wait in h["no majority"]:
             within = [t for t in h["txn"] if wait["t0"] < t["t0"] and t["t1"] < wait["t1"]]
             answered = [t for t in within if t["result"] == "ok" or t["obs"] and t["strong"]]
             self.hold("B2 D29", not answered, "an answer without a majority", answered[:1])
+
+    def health(self):
+        """A member that passes has begun to lead an epoch with a lease, and no later one has acknowledged a commit."""
+        acks = [(t["acked"], t["epoch"] or 0) for t in self.h["txn"] if t["result"] == "ok"]
+        acknowledged, lease = highest_before(acks), self.h["meta"][0]["lease"]
+        for it in self.h["healthy primary"]:
+            own = max((e["epoch"] for e in self.h["lease"] if e["at"] == it["at"] and e["t1"] < it["t1"]), default=-1)
+            is_brief = own >= acknowledged(it["t0"] - lease / 3)
+            where = "on a primary that has just been replaced" if is_brief else "on another member"
+            self.hold("D54", own >= acknowledged(it["t0"]), f"/health/primary passes {where}", it)
 
     def rows(self):
         first = self.h["contended rows"][0]["rows"]
@@ -136,7 +140,7 @@ class ContentionCheck:
                     self.hold("B18", leader(t["epoch"] or 0) == t["at"], "two primaries in an epoch", t)
             elif t["result"] in ("not sent", "declined") or t["result"] == "error" and t["code"] != 1180:
                 self.hold(
-                    "B4 D20" + " D30" * (t.get("code") in (1317, 1927)),
+                    "B4 D20" + " D30" * (t.get("code") in (1317, 1927, 1969, 3024)),
                     not is_in,
                     f"a refused write committed ({t.get('code')})",
                     t,
@@ -167,7 +171,8 @@ class ContentionCheck:
     def lookups(self):
         self.known = {op: t["acked"] for op, t in self.ops.items() if t["result"] == "ok"}
         for it in self.h["outcome"]:
-            if (t := self.by_txn.get(it["txn"])) and (it["status"] != "pending" or it.get("final")):
+            is_early = it["status"] == "pending" and not it.get("final") and not self.is_calm(it)
+            if (t := self.by_txn.get(it["txn"])) and not is_early:
                 truth = "committed" if t["op"] in self.places else "aborted"
                 self.hold(
                     "B15 D22" + " D24" * it.get("races", False),

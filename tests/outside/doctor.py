@@ -12,7 +12,7 @@ import sys
 
 sys.dont_write_bytecode = True
 from check import CHECKED, Check, load
-from service import epoch
+from service import calm, epoch
 
 
 def middle(events, wanted=bool):
@@ -116,6 +116,9 @@ def outage(h):
     t = commit(h)["t1"]
     for w in h["write"]:
         w["t1"] += 9 * (w["t1"] > t)
+    for it in h["txn"]:
+        if it.get("acked", 0) > t:
+            it["acked"] += 9
     h["status"].append(dict(t0=t + 5, t1=t + 5, health="healthy", differences=[], disputes=[]))
 
 
@@ -143,13 +146,13 @@ def beside(cause, about, kind, **event):
 
 
 def cut(kind, wanted, member=0, later=0, text="Input/output error"):
-    """A request gets an error beside a power cut. Only its own disk's, at that time, may be passed on."""
+    """A request gets an error beside a power cut."""
 
     def spoil(h):
         request = middle(h[kind], lambda it: it["txn"] and it["at"] and wanted(it))
         request.update(result="error", code=1030, text=text)
         t = request["t1"] + later
-        h["power cut"] = [dict(at=request["at"] + member, t0=t - 0.1, t1=t + 0.1)]
+        h["failed disk"] = [dict(at=request["at"] + member, t0=t - 0.1, t1=t + 0.1)]
 
     return spoil
 
@@ -195,6 +198,18 @@ def doubt_for_nothing(h):
     if h["meta"][0]["engine"] != "postgres":
         raise IndexError
     middle(h["write"], lambda w: w["shape"] == "rolled back").update(result="error", code=1180)
+
+
+def well_commit(h):
+    is_calm = calm(h)
+    return middle(h["write"], lambda w: w["pos"] and w["shape"] == "one request" and is_calm(w))
+
+
+def pass_early(h):
+    """The last primary passes a second before its epoch's first entry, while its predecessor still commits."""
+    last = max(t["epoch"] for t in h["txn"] if t["result"] == "ok")
+    before = max((t for t in h["txn"] if t["result"] == "ok" and t["epoch"] % 10 != last % 10), key=lambda t: t["t1"])
+    h["healthy primary"].append(dict(at=last % 10, t0=before["t0"] - 1, t1=before["t0"] - 1))
 
 
 DIFFERS = dict(health="degraded", differences=[1], disputes=[])
@@ -280,7 +295,7 @@ CASES = [
     (
         "D12 D20",
         "a refused schema change applied",
-        lambda h: middle(h["schema"], lambda it: it["took"]).update(code=1290),
+        lambda h: middle(h["schema"], lambda it: it["took"]).update(result="error", code=1290),
     ),
     ("D13", "a new table is missed", add("witness", error="1146")),
     ("D14", "a value twice", repeat_a_value),
@@ -381,7 +396,23 @@ CASES = [
         misread(lambda t: t["shape"] == "snapshot" and "at_pos" in t, lambda s: 0),
     ),
     ("D54", "a replica passes as the primary", lambda h: middle(h["healthy primary"]).update(at=10)),
+    ("D54", "a member passes before its epoch", pass_early),
     ("D66", "a gap in the binlog", lambda h: h["gtid"].pop(9)),
+    ("D66", "a binlog that stops", lambda h: h["streamed"][0].update(pos=1)),
+    ("B1", "no report from synod load", lambda h: h["load"][0].update(check=None)),
+    ("B1", "synod load fails", lambda h: h["load"][0].update(status=1)),
+    *[
+        ("B4 D20", f"a write applied after {it}", lambda h, it=it: commit(h).update(result="error", code=it))
+        for it in (1094, 1412, 1644, 3024)
+    ],
+    *[("D28", f"{it} for a plain read", add("error", code=it)) for it in (1095, 1644, 1969, 2014, 2027, 3024, 4025)],
+    ("D28", "an undocumented error of upkeep", add("upkeep", code=1105, t0=0, t1=0, sql="")),
+    ("D28", "an undocumented error late in a pipeline", add("later error", code=1105)),
+    ("D28", "1290 from a sound primary", lambda h: well_commit(h).update(result="error", code=1290)),
+    ("D22", "pending on a well cluster", lambda h: lookup(h, well_commit(h), "pending")),
+    ("B15 D22", "a schema change with no outcome", lambda h: middle(h["schema"]).update(status=None)),
+    ("D36", "a panic after a failed sync", add("said", during="sound disk", text="panicked")),
+    ("D37", "a lost disk excuses a difference", add("said", t1=0, during="lost disk", text="members differ")),
 ]
 
 

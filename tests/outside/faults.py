@@ -295,7 +295,7 @@ def erase(member, parts=("store", "log")):
         for _ in range(100):  # A server that has lost its store can still be making and removing files as it quits.
             shutil.rmtree(f"{member.dir}/{part}", ignore_errors=True)
         assert not os.path.exists(f"{member.dir}/{part}")
-    member.note("lost disk")
+    member.note("lost disk", *parts)
 
 
 @fault
@@ -334,7 +334,7 @@ def damaged_log(e):
     with open(path, "r+b") as file:
         offset = random.randrange(min(os.path.getsize(path), 1 << 20))
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 16]), offset)
-    e.A.note(f"lost disk: a bit at {offset} of {path}"), e.A.start()
+    e.A.note(f"lost disk: a bit at {offset} of {path}", "log"), e.A.start()
 
 
 @fault
@@ -353,8 +353,10 @@ def lone_copy(e):
 @fault
 def failed_sync(e):
     """For half a second every sync fails in one of the primary's processes."""
-    e.P.harmed, flag = True, "fail-" + e.parts[0]
-    e.P.note("failed disk"), e.P.set(flag, True), time.sleep(0.5), e.P.set(flag, False), time.sleep(3)
+    e.P.harmed, part = True, e.parts[0]
+    e.P.note("failed disk", part), e.P.set(f"fail-{part}", True)
+    e.P.failed_part = part
+    time.sleep(0.5), e.P.set(f"fail-{part}", False), time.sleep(3)
     e.P.harmed, e.P.may_exit = False, True  # until it is well again, since a process can be slow to end
 
 

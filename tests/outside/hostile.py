@@ -7,7 +7,8 @@ import time
 
 from faults import together
 from record import background, now
-from scenes import hostile, is_lost
+from scenes import hostile
+from service import is_lost
 from sessions import FAILURES
 
 # Write sets.

@@ -8,14 +8,13 @@ from pathlib import Path
 
 README = Path(__file__).resolve().parents[2] / "README.md"
 ISSUES = [  # the engines, the finding, and words of the known issue
-    ("mariadb postgres", "passes on an I/O error", "A failing disk gives clients the server's own errors"),
-    ("mariadb", r"aborted, but reads unclear \(\w+ (function|do|set)\)", "deadlocked-function-reads-unclear"),
+    ("mariadb postgres", "the I/O error of a failing disk", "A failing disk gives clients the server's own errors"),
     (
-        "postgres",
-        r"aborted, but reads unclear \((guarded|declined (alone|function))\)",
-        "postgres-declined-payment-reads-unclear",
+        "mariadb",
+        "a session (lasted|went) from recovering to (replica|primary)$",
+        "recovering-session-outlives-its-role",
     ),
-    ("rowstore mariadb postgres", "/health/primary passes", "late-answers-make-two-members-pass-as-primary"),
+    ("rowstore mariadb postgres", "has just been replaced", "late-answers-make-two-members-pass-as-primary"),
     ("mariadb", "after a void change", "lost-primary-is-rebuilt-after-a-change"),
 ]
 

@@ -53,6 +53,7 @@ class Member:
         self.dir = f"{cluster.out}/data/m{number}"
         self.image, self.net = self.dir + ".img", f"/run/netns/m{number}"
         self.processes, self.harmed, self.lock = {}, False, threading.RLock()
+        self.failed_part = None  # whose running process may have met a failed sync
         self.may_exit, self.flags = False, f"/run/m{number}"  # where a server under another account sees them
         sh(
             f"ip netns add m{number} && ip link add v{number} type veth peer name eth0 netns m{number}"
@@ -65,9 +66,9 @@ class Member:
     def deploy(self):
         sh(f"cp -a {self.cluster.dir}/m{self.id}/. {self.dir} && sync -f {self.dir}")
 
-    def note(self, text):
+    def note(self, text, *parts):
         """Marks a place in its processes' output."""
-        for part in ("log", "store"):
+        for part in parts or ("log", "store"):
             with open(f"{self.cluster.out}/{part}{self.id}.out", "a") as output:
                 print("\n###", time.monotonic(), text, file=output)
 
@@ -81,6 +82,9 @@ class Member:
         for part in parts or ("log", "store"):
             with self.lock, open(f"{self.cluster.out}/{part}{self.id}.out", "a") as output:
                 if part not in self.processes and (self.has_store or part == "log"):
+                    if part == self.failed_part and not os.path.exists(f"{self.flags}.fail-{part}"):
+                        self.failed_part = None
+                        self.note("sound disk", part)
                     self.processes[part] = subprocess.Popen(
                         self.command(part, "--config", f"{self.dir}/synod.toml"),
                         stdout=output,

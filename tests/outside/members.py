@@ -64,7 +64,7 @@ def removed(e):
     if not e.replace(old):
         yield None
         return
-    old.note("lost disk: it is no member")
+    old.note("no member")
     time.sleep(2)  # for its clients to leave
     try:
         yield old

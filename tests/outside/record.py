@@ -18,6 +18,7 @@ from pathlib import Path
 import workload
 from dialects import DIALECTS
 from machines import HERE
+from service import is_lost
 from sessions import ERRORS, FAILURES, code
 from workload import KEYS, WRITES_A_WINDOW
 
@@ -53,6 +54,7 @@ class Clients:
         self.keys = (options.seconds + 400) * 600 // WRITES_A_WINDOW * KEYS
         self.writers, self.in_flight, self.doubts, self.schema_pause = {}, None, [], 0.7
         self.questions, self.witnesses, self.core = {}, {}, random.sample(sorted(os.sched_getaffinity(0)), 1)
+        self.streamed = 0  # the binlog reader's position
         self.gatekeeper, self.tails, self.on_replacement = 0, {}, lambda old, new: None
         self.dialect.found()
         session = self.connect(timeout=120)
@@ -129,12 +131,15 @@ class Clients:
                     self.emit(e="session", at=at, role=session.role)
                 step(session)
             except FAILURES as error:
-                self.emit(e="error", at=at, t0=t0, code=code(error), text=str(error)[:200])
+                self.failed(at, t0, error, shape=step.__name__)
                 try:
                     session.role, session.query("ROLLBACK")
                 except (AttributeError, *FAILURES):
                     session = None
             time.sleep(random.uniform(0, 2 * pause) if session else 0.03)
+
+    def failed(self, at, t0, error, **more):
+        self.emit(e="error", at=at, t0=t0, code=code(error), text=str(error)[:200], **more)
 
     # Writes.
 
@@ -171,9 +176,10 @@ class Clients:
                 try:
                     answers += session.answers(sql)
                 except ERRORS as error:
-                    if shape != "ignores errors" or code(error) >= 2000:
+                    if shape != "ignores errors" or is_lost(code(error)):
                         raise
                     w["ignored"] = code(error)
+                    self.failed(session.at, w["t0"], error, shape=shape)
             before_commit()
             w.update(result="no answer" if commits else "not sent", sent=now())
             request = statements[-1:] if apart else statements
@@ -192,14 +198,16 @@ class Clients:
         except FAILURES as error:
             if w["result"] != "ok" or shape == "then a read":
                 w.update(code=code(error), text=str(error)[:200])
-            if w["result"] == "no answer" and code(error) < 2000:
+            if w["result"] == "no answer" and not is_lost(code(error)):
                 w["result"] = "error"
-            if code(error) >= 2000:
+            if is_lost(code(error)):
                 raise
             if shape == "retry" and code(error) in (1205, 1969):
                 w["then"] = random.choice(self.dialect.sequels)
-                with contextlib.suppress(*FAILURES):
+                try:
                     session.query(w["then"])
+                except FAILURES as failure:
+                    self.failed(session.at, w["t0"], failure, shape="sequel")
                 for sql in self.dialect.after_a_retry:
                     session.query(sql)
             session.query("ROLLBACK")
@@ -319,7 +327,7 @@ class Clients:
                         code=code(error),
                         text=str(error)[:200],
                         t1=now(),
-                        result="error" if code(error) < 2000 else "no answer",
+                        result="no answer" if is_lost(code(error)) else "error",
                     )
                 while change["txn"] and change["status"] in (None, "pending") and now() < change["t1"] + 200:
                     try:
@@ -359,7 +367,7 @@ class Clients:
                 process = subprocess.Popen(
                     f"mariadb-binlog -R -h {HERE} -P {self.cluster.port + 20} -utest -ptest --stop-never --base64-output=decode-rows "
                     + f"--start-position={last} " * bool(last)
-                    + f"{file} | grep -a GTID",
+                    + f"{file} | grep -a --line-buffered GTID",
                     shell=True,
                     stdout=subprocess.PIPE,
                     stderr=errors,
@@ -368,9 +376,16 @@ class Clients:
                 )
                 for line in process.stdout:
                     if found := re.search(r"\tGTID (\d+-(\d+)-(\d+))", line):
-                        last = found[1]
+                        last, self.streamed = found[1], int(found[3])
                         self.emit(e="gtid", epoch=int(found[2]) - 10**9, pos=int(found[3]))
             time.sleep(1)
+
+    def wait_for_the_binlog(self):
+        """The reader must reach the last commit that a client has heard of."""
+        due, end = self.last[0], now() + 60
+        while self.streamed < due and now() < end:
+            time.sleep(0.1)
+        self.emit(e="streamed", pos=self.streamed, due=due)
 
     def watch(self):
         while self.running:

@@ -8,8 +8,8 @@ import time
 
 from faults import fault, together
 from record import ROUTER, now
-from service import DENIALS
-from sessions import FAILURES, LOST, code
+from service import DENIALS, is_lost
+from sessions import FAILURES, code
 
 HOSTILE, NEEDS_MARIADB = [], set()
 SCHEMA_WORDS = ("CREATE", "ALTER", "DROP", "GRANT", "SET STATEMENT")
@@ -43,10 +43,6 @@ def hostile(needs_mariadb=True):
 
 def is_unknown(answer):
     return answer == 1180 or is_lost(answer)
-
-
-def is_lost(answer):
-    return 2000 <= answer < 3000
 
 
 class Scene:
@@ -105,7 +101,7 @@ class Scene:
                 session = self.clients.connect(at, user=user, database="side")
                 return self.clients.dialect.read_strongly(session, sql)
             except FAILURES as error:
-                if code(error) not in DENIALS | {1049, 1180, 1412, LOST} and not is_lost(code(error)):
+                if code(error) not in DENIALS | {1049, 1180} and not is_lost(code(error)):
                     return code(error)
             if now() > end:
                 return None
@@ -129,6 +125,8 @@ class Scene:
         ask, seen = query if callable(query) else lambda at: self.read(at, query), {}
         together([lambda at=at: seen.update({at: ask(at)}) for at in self.cluster.stores()])
         self.note(promises, what, seen, allowed)
+        if silent := [at for at, it in seen.items() if it is None]:
+            self.cluster.emit(e="cut short", name=self.name, text=f"members {silent} did not show {what}")
 
     def outcomes(self, answer, if_done, if_not):
         """What a request's answer allows."""

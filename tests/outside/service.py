@@ -5,10 +5,10 @@ import collections
 import itertools
 import re
 
-DENIALS = {1020, 1040, 1041, 1205, 1213, 1290, 1317, 1927}
-DOCUMENTED = DENIALS | {1180, 1412}
-OURS = {1094, 1095, 1644}  # a KILL that came too late, and our procedure's own SIGNAL
-OTHER_DENIALS = {"retry": {1969}}  # what else may say "no" to a kind of transaction
+DENIALS = {1020, 1040, 1041, 1205, 1213, 1290, 1317, 1412, 1927}
+CLOSED = {2003, 2006, 2013}  # A driver's other errors say that an answer had the wrong shape.
+DOCUMENTED = DENIALS | CLOSED | {1180}
+DEADLINES, LATE_KILLS = {1969, 3024}, {1094, 1095}
 TIMED = {"B13", "B14", "D39", "D46", "D53"}  # which a short run does not judge
 RECONNECTING = 0.1  # seconds that our own clients may add to a gap
 CRASHES = ["panicked", "got signal", "Assertion", "PANIC", "terminated by signal 6", "terminated by signal 11"]
@@ -34,13 +34,50 @@ def highest_before(pairs):
     return lambda t: best[bisect.bisect_left(times, t)]
 
 
-def kind_of_error(event):
+def is_lost(code):
+    """Whether the error is the driver's, so that the request has no answer. Servers use the numbers on both sides."""
+    return 2000 <= code < 3000
+
+
+def kind_of_error(history, event):
     is_io = any(words in event.get("text", "") for words in ("Input/output error", "I/O error"))
-    return "a server passes on an I/O error" if is_io else f"error {event['code']}"
+    if is_io and any(
+        event.get("at") in (None, 0, it["at"]) and it["t0"] < event["t1"] and event.get("t0", event["t1"]) < it["t1"]
+        for it in history["failed disk"]
+    ):
+        return "a server passes on the I/O error of a failing disk"
+    return f"error {event['code']}"
 
 
-def denials(event):
-    return DENIALS | OTHER_DENIALS.get(event.get("shape"), set())
+def is_documented(event):
+    """Some errors are right only for a request that has asked for them."""
+    shape = event.get("shape", "")
+    has_deadline = shape == "retry" or event.get("mode") == "hasty" or "max_statement_time" in str(event.get("sql"))
+    return (
+        event["code"] in DOCUMENTED
+        or (event["code"] in DEADLINES and has_deadline)
+        or (event["code"] in LATE_KILLS and shape.startswith("kill"))
+        or (event["code"] == 1644 and shape.startswith("call"))
+    )
+
+
+def calm(history):
+    """A function that says whether a request lay between two faults, with the cluster well and under one primary."""
+    spans = [
+        (well["t1"], min((it["t0"] for it in history["fault"] if it["t0"] > well["t0"]), default=float("inf")))
+        for well in history["well"]
+    ]
+    acked = [w for w in history["write"] if w["result"] == "ok" and w["txn"]]
+    before = highest_before((w["t1"], epoch(w["txn"])) for w in acked)
+    begun = sorted((w["t0"], epoch(w["txn"])) for w in acked)
+
+    def is_calm(request):
+        t0, t1 = request.get("t0", request["t1"]), request["t1"]
+        following = bisect.bisect(begun, (t1,))
+        is_kept = following == len(begun) or begun[following][1] == before(t0)
+        return is_kept and any(start < t0 and t1 < end for start, end in spans)
+
+    return is_calm
 
 
 class ServiceCheck:
@@ -53,7 +90,7 @@ class ServiceCheck:
         self.engine = self.meta["engine"]
         self.acked = [w for w in history["write"] if w["result"] == "ok"]
         self.faults = collections.Counter(fault["name"] for fault in history["fault"])
-        self.primaries = {epoch(w["txn"]): w["at"] for w in history["write"] if w["txn"] and w["at"]}
+        self.is_calm = calm(history)
         self.availability(), self.answers(), self.log(), self.looks()
 
     def hold(self, promises, holds, otherwise, *evidence):
@@ -76,13 +113,6 @@ class ServiceCheck:
 
     def is_for_a_plant(self, event, at=None):
         return any(self.is_beside(event, it) and at in [None, *it["suspects"]] for it in self.h["planted"])
-
-    def is_cut(self, request):
-        """Whether the server passed on the I/O error of its own disk in a power cut. Nothing may then be committed."""
-        if not (self.engine != "rowstore" and request.get("txn") and "Input/output error" in request.get("text", "")):
-            return False
-        at = request["at"] or self.primaries.get(epoch(request["txn"]))
-        return any(it["at"] == at and it["t0"] < request["t1"] < it["t1"] for it in self.h["power cut"])
 
     def looks(self):
         """What the members showed after a hostile request."""
@@ -108,9 +138,10 @@ class ServiceCheck:
             self.hold("B2 D29", not within(self.acked), "a commit without a majority", within(self.acked)[:1])
             strong = within(r for r in h["read"] if r["strong"])
             self.hold("D29", not strong, "a strong read without a majority", strong[:1])
+        commits = sorted(times + [t["acked"] for t in h["txn"] if t["result"] == "ok"])
         for status in h["status"]:
-            before = times[: bisect.bisect(times, status["t1"] + 0.5)]
-            if before and before[-1] < status["t0"] - 3 and status["t0"] < times[-1]:
+            before = commits[: bisect.bisect(commits, status["t1"] + 0.5)]
+            if before and before[-1] < status["t0"] - 3 and status["t0"] < commits[-1]:
                 self.hold(
                     "D53",
                     status["health"] != "healthy",
@@ -144,8 +175,9 @@ class ServiceCheck:
             }
             self.hold(promises.get(order["words"][0], "D60 D64"), order["status"] == 0, "a command failed", order)
         for run in h["load"]:
-            if run["check"]:
+            if self.hold("B1", run["check"], "synod load gave no report", run):
                 self.hold("B1", run["check"]["ok"], "the books of synod load are wrong", run)
+                self.hold("B1", run.get("status") == 0, "synod load did not exit with 0", run)
 
     def alarm(self, said):
         if said["during"] == "failed disk":
@@ -153,7 +185,8 @@ class ServiceCheck:
         if any(word in said["text"] for word in CRASHES):
             self.hold("D36", False, "a process crashed", said)
         else:
-            is_due = said["during"].startswith("lost disk") or self.is_for_a_plant(said) or self.is_split(said)
+            is_rebuilt = said["during"].startswith("lost disk") and "members differ" not in said["text"]
+            is_due = is_rebuilt or said["during"] == "no member" or self.is_for_a_plant(said) or self.is_split(said)
             self.hold(
                 "D37", is_due, "rows were set aside, or said to differ" + AFTER_A_VOID * (VOID in said["text"]), said
             )
@@ -171,7 +204,11 @@ class ServiceCheck:
         old = max((e for _, e, _ in before[-50:]), default=0)
         new = [(t, at) for t, e, at in after if e > old and t < hurt["t1"] + 1]
         if not new and hurt["wrote"]:
-            return  # it was no longer the primary, or stayed it
+            # It was no longer the primary, or stayed it.
+            times = [hurt["t0"], *(t for t, _, _ in after if t < hurt["t1"]), hurt["t1"]]
+            longest = max(b - a for a, b in itertools.pairwise(times))
+            self.hold("B13", longest <= 10, "a long gap under one primary", longest, hurt)
+            return
         end = new[0][0] if new else hurt["t1"]
         start = max([hurt["t0"]] + [t for t, _, _ in after if t < end and new])
         routed = next((t for t, at in new if at == 0), None)
@@ -202,10 +239,14 @@ class ServiceCheck:
 
     def answers(self):
         h = self.h
-        for event in h["error"] + h["write"] + h["schema"]:
-            if event.get("code", 2000) < 2000:
-                is_due = event["code"] in DOCUMENTED | OURS | denials(event)
-                self.hold("D28", is_due, kind_of_error(event), event)
+        for event in h["error"] + h["write"] + h["schema"] + h["upkeep"]:
+            if "code" in event:
+                self.hold("D28", is_documented(event), kind_of_error(h, event), event)
+        for event in h["later error"]:
+            self.hold("D28", event["code"] in DOCUMENTED | DEADLINES, kind_of_error(h, event), event)
+        for event in h["write"] + h["txn"]:
+            if event.get("role") == "primary" and event.get("code") == 1290 and self.is_calm(event):
+                self.hold("D28", False, "1290 from the primary of a well cluster", event)
         for event in h["binary"]:
             self.hold("D28", False, "a function of Synod's gave bytes, not text", event)
         for session in h["session"]:
@@ -220,7 +261,9 @@ class ServiceCheck:
         for w in self.acked:
             self.hold("B4 D6", w["role"] == "primary", "a replica's session committed", w)
             if "code" in w:
-                self.hold("D21", w["code"] == 1180 or w["code"] >= 2000, "an error that denies the request's commit", w)
+                self.hold(
+                    "D21", w["code"] == 1180 or is_lost(w["code"]), "an error that denies the request's commit", w
+                )
             if w["shape"] == "ignores errors":
                 self.hold("D2", "ignored" not in w, "COMMIT said OK after a rollback", w)
         for w in h["write"]:
@@ -261,6 +304,8 @@ class ServiceCheck:
             self.hold("D33", a["time"] <= b["time"], "a commit time fell", a, b)
         for entry in entries:
             self.hold("B8", ids.setdefault(entry["txn"], entry) is entry, "an ID is in the log twice", entry)
+        for end in self.h["streamed"]:
+            self.hold("D66", end["pos"] >= end["due"], "the stream stopped before the last commit", end)
         for a, b in itertools.pairwise(self.h["gtid"]):
             self.hold(
                 "D66",

@@ -11,7 +11,18 @@ import psycopg
 import pymysql
 from psycopg.pq import ConnStatus, DiagnosticField, ExecStatus
 
-LOST, UNKNOWN = 2013, 1105
+from service import is_lost
+
+LOST, GARBLED, UNKNOWN = 2013, 2027, 1105
+GONE = (  # how the drivers say, with no number, that a connection is gone or was never made
+    r"^\(0, ''\)$|server closed the connection|connection is (closed|lost)|no connection to the server|timeout expired"
+    r"|could not (send|receive) data|Connection (refused|reset|timed out)|No route to host|connection socket closed"
+)
+LOGINS = {  # libpq gives no SQLSTATE for a refused login. Any other text is an undocumented error.
+    "the database system is (starting up|shutting down|in recovery mode|not (yet )?accepting connections)": 1040,
+    "this member is still recovering|this role may have changed|The cluster has no primary": 1040,
+    "terminating connection due to administrator command": 1927,
+}
 NUMBERS = {  # for each SQLSTATE of PostgreSQL's, the error that promises the same
     "08007": 1180,
     "25006": 1290,
@@ -41,7 +52,9 @@ FAILURES = (*ERRORS, psycopg.OperationalError, OSError)
 
 
 def code(error):
-    return isinstance(error, ERRORS) and error.args and isinstance(error.args[0], int) and error.args[0] or LOST
+    if isinstance(error, ERRORS) and error.args and isinstance(error.args[0], int) and error.args[0]:
+        return error.args[0]
+    return LOST if isinstance(error, OSError) or re.search(GONE, str(error)) else GARBLED
 
 
 class Session:
@@ -123,18 +136,21 @@ class MySqlSession(Session):
         return rows
 
     def pipelined(self, statements):
-        """Sends all before it reads an answer, and raises the last error."""
+        """Sends all before it reads an answer. Raises the first error, and records the others."""
         self.link._write_bytes(b"".join(struct.pack("<I", len(sql) + 1) + b"\3" + sql.encode() for sql in statements))
-        last = None
+        errors = []
         for _ in statements:
             self.link._next_seq_id = 1
             try:
                 self.link._read_packet()
             except ERRORS as error:
-                if code(last := error) >= 2000:
+                errors.append(error)
+                if is_lost(code(error)):
                     break
-        if last:
-            raise last
+        for error in errors[1:]:
+            self.emit(e="later error", at=self.at, code=code(error), text=str(error)[:200])
+        if errors:
+            raise errors[0]
 
     def send_empty_command(self, command):
         self.link._sock.sendall(bytes([1, 0, 0, 0, command]))
@@ -153,9 +169,15 @@ class PostgresSession(Session):
     def open(self, database, options="", **login):
         self.login = dict(database=database, **login)
         options = f"-c search_path={database} {options}"
-        self.link = psycopg.connect(
-            **login, dbname="test", options=options, autocommit=True, connect_timeout=2, sslmode="disable"
-        )
+        try:
+            self.link = psycopg.connect(
+                **login, dbname="test", options=options, autocommit=True, connect_timeout=2, sslmode="disable"
+            )
+        except psycopg.OperationalError as error:
+            if not (refusal := re.search(r"(?:FATAL|ERROR): +(.*)", str(error))):
+                raise
+            number = next((it for words, it in LOGINS.items() if re.match(words, refusal[1])), UNKNOWN)
+            raise PostgresError(number, f"at the login: {refusal[1]}") from error
         self.id = self.link.info.backend_pid
 
     def wait(self, event):
@@ -186,11 +208,16 @@ class PostgresSession(Session):
         for sql in statements:
             link.send_query_params(sql.encode(), None)
         link.pipeline_sync()
-        while not results or results[-1].status != ExecStatus.PIPELINE_SYNC:
-            if result := self.next_result():
-                results.append(result)
-            elif link.status == ConnStatus.BAD:
-                raise ConnectionError("closed in a pipeline")
+        try:
+            while not results or results[-1].status != ExecStatus.PIPELINE_SYNC:
+                if result := self.next_result():
+                    results.append(result)
+                elif link.status == ConnStatus.BAD:
+                    raise ConnectionError("closed in a pipeline")
+        except FAILURES:
+            for result in results[: len(statements)]:  # A statement's error counts though the connection then ended.
+                answer_of(result)
+            raise
         link.exit_pipeline_mode()
         return [answer_of(result) for result in results[:-1]]
 
@@ -217,7 +244,8 @@ class PostgresSession(Session):
 def answer_of(result):
     if result.status == ExecStatus.FATAL_ERROR:
         state = (result.error_field(DiagnosticField.SQLSTATE) or b"").decode()
-        raise PostgresError(NUMBERS.get(state, UNKNOWN) if state else LOST, f"{state} {result.error_message.decode()}")
+        text = result.error_message.decode()
+        raise PostgresError(NUMBERS.get(state, UNKNOWN), f"{state} {text}") if state else PostgresError(text)
     return rows_of(result) if result.status == ExecStatus.TUPLES_OK else result.command_tuples or 0
 
 
