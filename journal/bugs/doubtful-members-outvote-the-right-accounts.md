@@ -8,7 +8,7 @@
 
 **Fix.** Such a member gives no snapshot. That is decided while its commits are held at the snapshot's position, since the doubt ends with a record. A restore still gives one, since it doubts only what it has made itself.
 
-The test's loop now has a deadline. Any test that keeps its folder for 15 minutes ends the run, under its name and with its processes' last messages.
+The test's loop now has a deadline. In CI, any test that keeps its folder for 15 minutes ends the run, under its name and with its processes' last messages.
 
 **Cost.** `synod verify` fails until the primary has logged its users, which usually takes a second.
 
