@@ -14,7 +14,7 @@ use crate::{PortBlock, Processes};
 const DEPTH: u32 = 2;
 /// How much of each process's messages a failed test shows.
 const LAST_LINES: usize = 60;
-/// A test that keeps its home for so long hangs. The slowest takes a few minutes.
+/// In CI, a test that keeps its home for so long hangs. Elsewhere it may have been given more seeds.
 const LIFETIME: Duration = Duration::from_secs(15 * 60);
 
 /// An empty folder. Dropping it kills every cluster inside and, if the test failed, prints the end of their messages.
@@ -66,7 +66,9 @@ fn watch(home: PathBuf) -> Sender<()> {
     let (watchdog, dropped) = mpsc::channel();
     let test = std::thread::current().name().unwrap_or_default().to_owned();
     std::thread::spawn(move || {
-        if dropped.recv_timeout(LIFETIME) == Err(RecvTimeoutError::Timeout) {
+        if std::env::var_os("CI").is_some()
+            && dropped.recv_timeout(LIFETIME) == Err(RecvTimeoutError::Timeout)
+        {
             // The test harness would keep what a macro prints.
             let report =
                 format!("{}test {test} hangs. Its files are in {}\n", kill_clusters(&home), home.display());
