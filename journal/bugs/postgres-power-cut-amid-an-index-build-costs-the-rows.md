@@ -1,4 +1,4 @@
-# On PostgreSQL, a power cut amid an index build cost the primary its rows
+# On PostgreSQL, a power cut amid an index build costs the primary its rows (open)
 
 **Found by** an independent test of the core.
 
@@ -6,9 +6,10 @@
 
 **Cause.** Builds write pages before their WAL. The crash leaves the file as an orphan that no replay touches, and the scrub and every base backup called the torn page damage.
 
-**Fix.** At the start of a former primary, the store blanks each page that fails its checksum and that the WAL has never described: it has no note, and either it has no LSN or its whole file has no notes. Rows that have never had notes are left alone.
+**A failed attempt.** At the start of a former primary, the store blanked each page that failed its checksum and had no note, if it had no LSN or its whole file had no notes.
 Asking the catalog was rejected: it needs a running server, it does not show the files of prepared transactions, and a base backup would still fail.
 
-**Cost.** Such a start reads the pages that have no notes, which are those of unfinished builds and a few recent ones. A committed page is blanked in error only if it is damaged and has lost its note as well.
+An independent test of the fix showed that a committed file can lack its notes too: after a power cut, if a checkpoint came amid its rewrite, and after an interrupted first start of this release.
+One flipped bit then had the member answer with 774 of 1,000 rows. A needless rebuild is the lesser harm, so the attempt is undone.
 
-**Tests.** `tests/fixed-bugs/postgres-power-cut-amid-an-index-build-costs-the-rows.py`, and the unit test in `folder/forks.rs`.
+**Tests.** `tests/known-bugs/postgres-power-cut-amid-an-index-build-costs-the-rows.py` shows the bug. The two `-blanks-committed-rows.py` scripts in `tests/fixed-bugs` fail with the attempt.

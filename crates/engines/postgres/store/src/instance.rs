@@ -91,9 +91,6 @@ impl Instance {
         programs.account.give_tree(&dir.join(DATA))?;
         let data = OpenFolder::open(&dir.join(DATA))?;
         let control = tools::control_data(&programs, &data)?;
-        if let Some(checksums) = control.checksums.filter(|_| control.is_primarys) {
-            forks::blank_torn_builds(&data, checksums)?;
-        }
         census::prepare(&data, programs.account, control.redo)?;
         let (files, mark) = (PgWal::of(&data)?, saved.mark);
         let first_end = files.keep_chosen(&saved, control.checkpoint)?;

@@ -37,8 +37,6 @@ pub struct ControlData {
     pub redo: Lsn,
     /// That of the checkpoint.
     pub timeline: u32,
-    /// Whether a primary runs on these files, or was the last to.
-    pub is_primarys: bool,
     /// The [`LIMITS`] of the last primary.
     pub limits: Vec<u32>,
     /// How pages are checked, unless they have no checksums.
@@ -167,7 +165,6 @@ pub fn control_data(programs: &Programs, data: &OpenFolder) -> Result<ControlDat
             checkpoint: field("Latest checkpoint location:")?.parse().ok()?,
             redo: start.or(field("Latest checkpoint's REDO location:"))?.parse().ok()?,
             timeline: field("Latest checkpoint's TimeLineID:")?.parse().ok()?,
-            is_primarys: field("Database cluster state:")? == "in production",
             limits: Option::from_iter(
                 LIMITS.map(|(_, name)| field(&format!("{name} setting:"))?.parse().ok()),
             )?,

@@ -5,6 +5,7 @@ will ever read, but the scrub calls it damage. With the case `alone` the cluster
 nothing for good.
 
 Expected: the member keeps its rows, and a whole scrub passes. In the control, the power cut tears no page.
+It is played on request.
 
 More cases: alone
 """
