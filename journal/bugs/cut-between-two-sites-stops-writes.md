@@ -16,3 +16,15 @@ A new leader now asks the member whose log it has adopted first. A follower met 
 **Cost.** An added field in one heartbeat. Clients that still reach the old primary wait for up to four periods, if the other store turns out not to be ready. Clients without a router still cannot report the fault.
 
 **Tests.** `fixed-bugs/cut-between-two-sites-stops-writes.py`. The simulator's seeds from 2.6 x 10^11 on cut two sites apart for good, in five layouts, with a router at one of them.
+
+## An independent test of the fix
+
+The first version stopped writes in three new ways. The simulator's one router could not show the first two.
+
+| What happened | The rule now | Script in `fixed-bugs` |
+|---|---|---|
+| A primary gave way to a frozen or empty store, and never got the lease back | A pong says what the sender's store could do, and followers pass that on. A primary gives way only to a store that would take the lease | `primary-gives-way-to-a-store-that-cannot-serve.py` |
+| One router drew the lease to its site in a quiet moment, and its complaint barred the way back | A primary gives way only if most routers complain of it, and fewer of the other | `one-cut-off-router-takes-the-lease-from-the-rest.py` |
+| A member stood back for four periods, though its successor had died | It stops when it hears of a lease in a later epoch | `stood-back-member-cannot-take-over.py` |
+
+The cost is two more added fields. Nobody gives way to an older build, whose pong says nothing. If half of the routers or more are at the primary's site, it stays, and the clients of the others wait for the link.

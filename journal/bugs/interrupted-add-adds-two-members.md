@@ -12,3 +12,10 @@ Taking any learner without a vote for the unfinished one would have broken `memb
 **Cost.** A run from another copy of the folder does not see the note. Nor is there one if the folder is read-only, and the command then says which number to give.
 
 **Tests.** `fixed-bugs/interrupted-add-adds-two-members.py`.
+
+## An independent test of the fix
+
+The note outlived a joining that `member wait` had seen through. The next `member add` then added nobody, and a much later `member replace` removed a voter and added none.
+
+`member wait` now removes the note. One still stays if the operator runs neither command again, and the next run of the same command takes it up.
+The scripts are `fixed-bugs/stale-note-makes-member-add-add-nobody.py` and `fixed-bugs/stale-note-makes-replace-drop-a-voter.py`.

@@ -11,3 +11,10 @@
 **Cost.** While no store is ready and a link is cut, the vacant epoch may move, until a member leads that hears everybody.
 
 **Tests.** `fixed-bugs/leader-without-a-store-blocks-the-majority.py`, and the simulator's seeds from 2.6 x 10^11 on.
+
+## An independent test of the fix
+
+A vacant leader gave way to an older build without a store, which never gave way back. And one router's complaint kept a vacant leader from giving way at all.
+
+It now gives way only to a member whose pong says that its store runs, and it ignores complaints, since any primary is better than none.
+The script is `fixed-bugs/vacant-leader-gives-way-to-an-older-build-for-good.py`, which needs an older build.

@@ -6,7 +6,9 @@
 
 **Cause.** A fifth vote waited for three copies, and there were two stores. And a leader that had restarted knew of no trimming, so it wanted a log from position 0.
 
-**Fix.** A log-only member's vote waits for the copies of the stores that run, and not for a store that is down. It has caught up, too, if its log reaches as far back as that of each voter that answers.
+**This is open.** The fix below was undone.
+
+**Attempt.** A log-only member's vote waits for the copies of the stores that run, and not for a store that is down. It has caught up, too, if its log reaches as far back as that of each voter that answers.
 Such a vote takes no copy away, and trimming then waits for at least as many stores as before.
 
 We looked for a proof that the absent store holds a copy, and found none that outlasts a change of leader. It does hold one if the layout is only being restored. It may not if that store has never been rebuilt, and the log-only
@@ -14,4 +16,11 @@ member is new. Then the data is on as many disks as before the vote, but not in 
 
 **Cost.** None was measured.
 
-**Tests.** `fixed-bugs/log-only-member-never-regains-its-vote.py`, and the simulator's story `a_log_only_member_regains_its_vote_while_a_store_is_down`, with trimmed logs and with restarts.
+**Tests.** `known-bugs/log-only-member-never-regains-its-vote.py`.
+
+## An independent test of the fix
+
+It lost a commit. One of three stores was off, and the logs were trimmed beyond it. Two log-only members were added, and both got votes. Two lost disks of five then took every copy.
+
+The attempt was undone whole, with its two stories in the simulator. The membership records neither that a member has voted before, nor how far trimming was allowed without a store, and a safe fix needs both.
+`fixed-bugs/log-only-vote-lets-a-minority-take-all-copies.py` guards against the loss.

@@ -6,8 +6,6 @@
 
 **Cause.** Its old vote was taken, which left six voters, and [it got no new one](log-only-member-never-regains-its-vote.md) for want of copies. With too few copies, a vote is taken only from an odd number of voters, so the two others were stuck behind it.
 
-**Fix.** The same. It gets its vote, and the others follow one at a time.
+**This is open.** The same attempt mended it, and was undone when an independent test of the fix lost a commit.
 
-**Cost.** None was measured.
-
-**Tests.** `fixed-bugs/log-only-member-that-returns-first-blocks-all-votes.py`, and the simulator's story `three_of_seven_regain_their_votes_whichever_returns_first`.
+**Tests.** `known-bugs/log-only-member-that-returns-first-blocks-all-votes.py`.

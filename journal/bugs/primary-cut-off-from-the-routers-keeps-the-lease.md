@@ -12,3 +12,10 @@ follower may have is not "most routers" if another log node has five.
 **Cost.** An added field, which is sent only while a router complains. An older member drops it, so the fault is noticed once the leader and one follower are upgraded.
 
 **Tests.** `fixed-bugs/primary-cut-off-from-the-routers-keeps-the-lease.py`, and the simulator's seeds from 2.6 x 10^11 on.
+
+## An independent test of the fix
+
+One router that reached only a standby complained of every voter. None counted as a successor, so a sick or barred primary stayed, and status said `unavailable` while idle.
+
+The leader now compares counts. A successor will do if no more routers complain of it than of the primary, and a handover for the routers' sake needs one with fewer.
+A minority of routers makes status say `unavailable` only if the leader hears them itself. The script is `fixed-bugs/far-router-blocks-every-handover.py`.

@@ -11,7 +11,9 @@ use crate::health::{Reach, Rehearsal};
 use crate::log::Log;
 use crate::state::State;
 use crate::timeline::Timeline;
-use crate::{Accept, Ack, Core, Event, Halt, Heartbeat, LogSlice, Message, Output, Reason, Time, Vitals};
+use crate::{
+    Accept, Ack, Core, Event, Halt, Heartbeat, LeaseState, LogSlice, Message, Output, Reason, Time, Vitals,
+};
 
 /// How far this node has followed the leader of the promised epoch. A new promise resets it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -82,8 +84,11 @@ impl Core {
         self.follower.rehearsal =
             Rehearsal::follow(self.follower.rehearsal.take(), &heartbeat, now, &self.local.config);
         self.local.health.sick = heartbeat.sick;
+        if matches!(heartbeat.lease, LeaseState::Held(_)) {
+            self.local.health.standing_back.end_if_before(heartbeat.epoch);
+        }
         if heartbeat.stand_back.contains(&self.local.member()) {
-            self.local.health.standing_back.begin(now, &self.local.config, true);
+            self.local.health.standing_back.begin(now, &self.local.config, heartbeat.epoch, true);
         }
         Reach::ping(&mut self.local, &heartbeat.unheard);
         self.learn(now, heartbeat.chosen);
@@ -275,7 +280,8 @@ impl Core {
             );
             self.follower.acked = accepted;
             let rehearsed = self.follower.rehearsal.as_ref().and_then(|it| it.result(now, &self.local));
-            let reaches = self.follower.reach.members(now, &self.local.config);
+            let fitness = self.follower.reach.members(now, &self.local.config);
+            let reaches = fitness.keys().copied().collect();
             let ack = Ack {
                 epoch: self.local.promised,
                 round: self.follower.round,
@@ -284,7 +290,12 @@ impl Core {
                 kept_after: self.local.retained.kept_after(),
                 headroom: self.local.headroom,
                 store: self.local.store.progress(now),
-                vitals: Vitals { rehearsed, reaches, ..self.local.health.vitals(now, &self.local.config) },
+                vitals: Vitals {
+                    rehearsed,
+                    reaches,
+                    fitness,
+                    ..self.local.health.vitals(now, &self.local.config)
+                },
             };
             // The witnesses go along, so that the leader discards any vote that an old disk has
             // forgotten.

@@ -176,7 +176,7 @@ mod witness;
 pub use config::{Config, Time};
 pub use confirm::Ticket;
 pub use disk::WriteId;
-pub use health::{Delay, Vitals};
+pub use health::{Delay, Fitness, Vitals};
 pub use leader::{Change, ChangeRefused, Complaints};
 pub use message::{
     Accept, Ack, Envelope, Fork, Heartbeat, LeaseState, LogSlice, LogSummary, MatchHint, Message,

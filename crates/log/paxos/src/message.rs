@@ -10,6 +10,7 @@ use synod_types::{
     Witness,
 };
 
+use crate::health::Fitness;
 use crate::{Retention, StoreProgress, Ticket, Vitals};
 
 /// A message and its sender.
@@ -92,7 +93,12 @@ pub enum Message {
     /// One follower times its way to another, with as many bytes as the leader has in flight.
     Ping { round: u64, padding: Bytes },
     /// Answers a `Ping`.
-    Pong { round: u64 },
+    Pong {
+        round: u64,
+        /// What the sender's store could do. An earlier build does not say.
+        #[serde(default, with = "Added::<114>")]
+        fitness: Fitness,
+    },
     /// The sender has promised `epoch`, but its disk is slow to save that. It is not a vote.
     Promising { epoch: Epoch },
     /// The sender stops in order, and asks for a token. `voters` are those of its log, or none if it wants no token

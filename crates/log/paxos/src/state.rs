@@ -186,9 +186,12 @@ impl Core {
                 self.if_candidate(|candidate, local| candidate.handle_promising(local, now, epoch));
             }
             Message::Stopping { voters } => self.local.issue_token(from, &voters),
-            Message::Ping { round, .. } => self.local.send(peer, Message::Pong { round }),
-            Message::Pong { round } => {
-                self.follower.reach.handle_pong(now, peer);
+            Message::Ping { round, .. } => {
+                let fitness = self.local.fitness(now);
+                self.local.send(peer, Message::Pong { round, fitness });
+            }
+            Message::Pong { round, fitness } => {
+                self.follower.reach.handle_pong(now, peer, fitness);
                 self.follower.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.handle_pong(peer, round));
             }
             // These answer an earlier boot, or carry only witnesses, which were recorded above.

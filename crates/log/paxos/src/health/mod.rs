@@ -16,6 +16,7 @@ mod meter;
 mod reach;
 mod rehearsal;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,7 @@ use synod_types::codec::Added;
 use synod_types::{MemberId, Symptom};
 
 pub(crate) use self::meter::{DelayMeter, Frequency};
+pub use self::reach::Fitness;
 pub(crate) use self::reach::Reach;
 pub(crate) use self::rehearsal::Rehearsal;
 use crate::leader::StandingBack;
@@ -74,6 +76,9 @@ pub struct Vitals {
     /// What its routers say, if any of them complains.
     #[serde(default, with = "Added::<112>")]
     pub complaints: Complaints,
+    /// What the members that it reaches have said of their stores.
+    #[serde(default, with = "Added::<115>")]
+    pub fitness: BTreeMap<MemberId, Fitness>,
 }
 
 /// What a node has measured of itself.

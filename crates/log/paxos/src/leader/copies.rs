@@ -29,7 +29,7 @@ use crate::{Retention, StoreProgress, Time, quorum};
 
 /// What a live voter has, by its own last account.
 #[derive(Clone, Copy)]
-struct Holder {
+pub(super) struct Holder {
     /// Its log can be counted on after this position, so its store must reach it.
     kept_after: Position,
     applied: Position,
@@ -39,8 +39,13 @@ struct Holder {
 
 impl Holder {
     /// Whether it will hold a copy as soon as its store next flushes.
-    fn is_nearly_a_copy(&self) -> bool {
+    pub fn is_nearly_a_copy(&self) -> bool {
         self.applied >= self.kept_after
+    }
+
+    /// Whether its log has everything that the stores of a majority, or its own, do not.
+    pub fn has_caught_up(&self, horizon: Position) -> bool {
+        self.kept_after <= horizon.max(self.flushed)
     }
 }
 
@@ -77,7 +82,7 @@ impl Holdback {
 
 impl Leader {
     /// `None` unless that very disk answers, and keeps up with what is chosen.
-    fn holder(&self, local: &Local, now: Time, node: NodeId) -> Option<Holder> {
+    pub(super) fn holder(&self, local: &Local, now: Time, node: NodeId) -> Option<Holder> {
         let [earlier, .., lately] = self.recently_chosen;
         let (kept_after, accepted, due) = if node == local.me.node {
             (local.retained.kept_after()?, local.disk.durable().slot, lately)
@@ -92,22 +97,6 @@ impl Leader {
         // A heartbeat that allows more trimming may be on its way to it.
         let kept_after = kept_after.max(local.retained.horizon());
         (accepted >= due).then_some(Holder { kept_after, applied, flushed, accepted })
-    }
-
-    /// Whether that disk's log has everything that the stores of a majority, or its own, do not.
-    ///
-    /// A leader that has restarted knows of no trimming until a majority's stores run. So for a log-only member it is also
-    /// enough to reach as far back as each voter that answers.
-    pub(super) fn has_caught_up(&self, local: &Local, now: Time, node: NodeId) -> bool {
-        let Some(holder) = self.holder(local, now, node) else { return false };
-        let membership = local.log.membership();
-        let as_far_as_any = || {
-            let logs = Vec::from_iter(membership.voters().filter_map(|voter| self.holder(local, now, voter)));
-            logs.len() > membership.voters().count() / 2
-                && logs.iter().all(|log| holder.kept_after <= log.kept_after)
-        };
-        holder.kept_after <= local.retained.horizon().max(holder.flushed)
-            || (!membership.kind(node.member).has_store() && as_far_as_any())
     }
 
     /// Whether `wanted` of these voters hold a copy each.
@@ -159,7 +148,7 @@ impl Leader {
     }
 
     /// The store beside that very disk. Of a silent member nothing is known: its disk may be gone.
-    pub(super) fn store_of(&self, local: &Local, now: Time, node: NodeId) -> StoreProgress {
+    fn store_of(&self, local: &Local, now: Time, node: NodeId) -> StoreProgress {
         if node == local.me.node {
             return local.store.progress(now);
         }

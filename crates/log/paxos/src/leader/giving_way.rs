@@ -6,13 +6,13 @@
 
 use std::time::Duration;
 
-use synod_types::MemberId;
+use synod_types::{Epoch, MemberId};
 
 use super::Leader;
 use super::lease::Lease;
 use super::progress::Progress;
 use crate::local::Local;
-use crate::{Config, Event, Time};
+use crate::{Config, Event, Fitness, Time};
 
 /// For how many lease periods a member stands back. The other may have to lead a vacant epoch first, to catch up.
 const STANDS_BACK_PERIODS: u32 = 4;
@@ -24,16 +24,26 @@ const MAX_DOUBLINGS: u32 = 6;
 pub(crate) struct StandingBack {
     with_store_until: Time,
     vacant_until: Time,
+    /// The epoch whose leader gave way.
+    epoch: Epoch,
     /// How often it has given way as the primary since it last followed anybody.
     pub times: u32,
 }
 
 impl StandingBack {
     /// Puts off every candidacy, or only that for a vacant epoch.
-    pub fn begin(&mut self, now: Time, config: &Config, is_for_all: bool) {
+    pub fn begin(&mut self, now: Time, config: &Config, epoch: Epoch, is_for_all: bool) {
+        self.epoch = epoch;
         self.vacant_until = now + config.lease * STANDS_BACK_PERIODS;
         if is_for_all {
             self.with_store_until = self.vacant_until;
+        }
+    }
+
+    /// `epoch` has a primary. If that is the successor, this node must be free to take over from it.
+    pub fn end_if_before(&mut self, epoch: Epoch) {
+        if self.epoch < epoch {
+            *self = Self::default();
         }
     }
 
@@ -47,13 +57,23 @@ impl StandingBack {
 }
 
 impl Leader {
-    /// Notes which full member this leader shuts out, if any: one that it does not hear, that a majority without it does
-    /// reach, and of which no router complains.
+    /// Notes which full member this leader shuts out, if any: one that it does not hear, and that a majority without it does
+    /// reach. A primary makes room only for a store that would take the lease, and of which fewer routers complain. A vacant
+    /// leader asks only that the store runs, since any primary is better than none.
     pub(super) fn look_for_shut_out_store(&mut self, local: &Local, now: Time) {
         let is_shut_out = |store: &&Progress| {
             let reaches = |peer: &Progress| peer.is_live(now) && peer.vitals.reaches.contains(&store.member);
+            let said = self.peers.iter().filter(|peer| peer.is_live(now));
+            let fitness = said.filter_map(|peer| peer.vitals.fitness.get(&store.member)).max();
+            let would_do_better = match self.lease {
+                Lease::Vacant => fitness >= Some(&Fitness::Runs),
+                _ => {
+                    fitness == Some(&Fitness::Stands)
+                        && self.unreached.against(store.member) < self.unreached.against(local.member())
+                }
+            };
             local.log.membership().kind(store.member).is_full()
-                && self.is_reached(store)
+                && would_do_better
                 && self.is_true_of_a_majority(local, now, reaches)
         };
         let store = self.unheard_voters(local, now).find(is_shut_out).map(|store| store.member);
@@ -70,17 +90,20 @@ impl Leader {
             && let Some(to) = self.shut_out_for(local.config.deaf_after(), now)
         {
             self.lease = Lease::Released;
-            local.health.standing_back.begin(now, &local.config, false);
+            local.health.standing_back.begin(now, &local.config, local.promised, false);
             local.emit(Event::GivingWay { to });
         }
     }
 
-    /// The store to which a primary that clients cannot reach gives way. Every member that routers complain of stands back.
+    /// The store to which a primary that most routers cannot reach gives way. Every member that more routers complain of
+    /// than of that store stands back.
     pub(super) fn give_way_as_primary(&mut self, local: &mut Local, now: Time) -> Option<MemberId> {
+        self.unreached.is_by_most(local.member()).then_some(())?;
         let to = self.shut_out_for(local.health.standing_back.patience(&local.config), now)?;
-        local.health.standing_back.begin(now, &local.config, true);
+        local.health.standing_back.begin(now, &local.config, local.promised, true);
         local.health.standing_back.times += 1;
-        self.stand_back = self.unreached.complaints.keys().copied().collect();
+        let is_worse = |&member: &MemberId| self.unreached.against(member) > self.unreached.against(to);
+        self.stand_back = self.unreached.complaints.against.keys().copied().filter(is_worse).collect();
         Some(to)
     }
 }

@@ -238,18 +238,8 @@ impl Leader {
 
     /// Beside log-only members, a minority of failures can leave a single store, and no repair would have enough copies. So
     /// there a new voter's own copy is enough: each new majority either has that voter, or holds an old majority.
-    ///
-    /// A log-only member is never a copy, and its vote takes none away. So it waits for the stores that run, but not for one
-    /// that is down, which is among the failures already.
     fn copies_for(&self, local: &Local, now: Time, due: &Due) -> Copies {
         match (self.copies(local, now, &due.next, due.copies), &due.event) {
-            (Copies::Lacking, Some(Event::VoteGiven { node })) if !due.next.kind(node.member).has_store() => {
-                let is_down = |voter: &NodeId| {
-                    due.next.kind(voter.member).has_store() && !self.store_of(local, now, *voter).live
-                };
-                let wanted = due.copies.saturating_sub(due.next.voters().filter(is_down).count());
-                self.copies(local, now, &due.next, wanted.max(1))
-            }
             (Copies::Lacking, Some(Event::VoteGiven { node })) if due.next.has_log_only() => {
                 let newcomer = due.next.get(node.member).expect("it gets a vote").clone();
                 let alone =
@@ -279,7 +269,7 @@ impl Leader {
     fn vote_due(&self, local: &Local, now: Time, node: NodeId) -> Option<Due> {
         let current = local.log.membership();
         let member = current.get(node.member).filter(|member| member.vote != Some(node.incarnation))?;
-        self.has_caught_up(local, now, node).then_some(())?;
+        self.holder(local, now, node).filter(|holder| holder.has_caught_up(local.retained.horizon()))?;
         let (vote, event) = match member.vote {
             Some(incarnation) => (None, Event::VoteTaken { node: NodeId { incarnation, ..node } }),
             None => (Some(node.incarnation), Event::VoteGiven { node }),

@@ -61,17 +61,13 @@ impl Leader {
             let is_nominee = Some(peer.member) == self.nominee;
             (
                 is_nominee,
-                self.is_reached(peer),
+                Reverse(self.unreached.against(peer.member)),
                 peer.is_well(now, &local.config),
                 wish,
                 peer.store.report.applied,
                 Reverse(peer.member),
             )
         })
-    }
-
-    pub(super) fn is_reached(&self, peer: &Progress) -> bool {
-        !self.unreached.complaints.contains_key(&peer.member)
     }
 
     /// Begins a handover if there is cause for one, and nobody has begun one yet.
@@ -99,10 +95,16 @@ impl Leader {
     }
 
     fn due_handover(&self, local: &Local, now: Time) -> Option<(MemberId, HandoverCause)> {
-        let can_serve = |peer: &Progress| can_write(peer) && self.is_reached(peer);
+        let against = |member| self.unreached.against(member);
+        let can_serve = |peer: &Progress| can_write(peer) && against(peer.member) <= against(local.member());
         let ready = self.ready_peers(local, now).filter(|peer| can_serve(peer));
         if self.unreached.keeps_clients_from(local.member(), now) {
-            return Some((self.best_of(ready, local, now)?.member, HandoverCause::Unreached));
+            let better = self
+                .ready_peers(local, now)
+                .filter(|peer| can_write(peer) && against(peer.member) < against(local.member()));
+            if let Some(peer) = self.best_of(better, local, now) {
+                return Some((peer.member, HandoverCause::Unreached));
+            }
         }
         if let Some(delay) = self.own_sickness(local, now) {
             let better = ready.filter(|peer| {

@@ -28,18 +28,10 @@ pub struct Complaints {
     pub against: BTreeMap<MemberId, u32>,
 }
 
-/// How many of the routers cannot reach a member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum RouterShare {
-    /// Half of them at most.
-    Few,
-    /// More than half.
-    Most,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Unreached {
-    pub complaints: BTreeMap<MemberId, RouterShare>,
+    /// What all log nodes have heard.
+    pub complaints: Complaints,
     /// Since when each has stood against a store that is ready.
     since: BTreeMap<MemberId, Time>,
     /// The last position that was seen to be chosen, and when.
@@ -63,25 +55,30 @@ impl Core {
         self.local.health.complaints.against.keys().copied().collect()
     }
 
-    /// Whether this node leads, and clients cannot reach its primary.
+    /// Whether this node leads, and clients cannot reach its primary. A few routers that reach only other members do not
+    /// show that.
     pub fn is_out_of_reach(&self, now: Time) -> bool {
-        self.leading().is_some_and(|leader| leader.unreached.keeps_clients_from(self.local.member(), now))
+        let me = self.local.member();
+        self.leading().is_some_and(|Leader { unreached, .. }| {
+            unreached.keeps_clients_from(me, now)
+                && (unreached.is_by_most(me) || self.local.health.complaints.against.contains_key(&me))
+        })
     }
 }
 
 impl Leader {
     pub(super) fn weigh_complaints(&mut self, local: &Local, now: Time) {
         let heard = self.peers.iter().filter(|peer| peer.is_live(now)).map(|peer| &peer.vitals.complaints);
-        self.unreached.complaints = shares(heard.chain([&local.health.complaints]));
+        self.unreached.complaints = merged(heard.chain([&local.health.complaints]));
         if local.health.is_store_overloaded {
-            self.unreached.complaints.remove(&local.member());
+            self.unreached.complaints.against.remove(&local.member());
         }
         let is_ready = |member| match member == local.member() {
             true => matches!(self.lease, Lease::Held { .. }),
             false => self.ready_peers(local, now).any(|peer| peer.member == member),
         };
         let Unreached { complaints, since, .. } = &self.unreached;
-        let standing = complaints.keys().filter(|&&member| is_ready(member));
+        let standing = complaints.against.keys().filter(|&&member| is_ready(member));
         self.unreached.since = standing.map(|member| (*member, *since.get(member).unwrap_or(&now))).collect();
         let chosen = local.log.base().tip.position;
         if chosen != self.unreached.last_commit.0 {
@@ -91,27 +88,34 @@ impl Leader {
 }
 
 /// Each router is connected to every log node that it reaches, so accounts overlap, and the highest numbers count.
-fn shares<'a>(accounts: impl Iterator<Item = &'a Complaints> + Clone) -> BTreeMap<MemberId, RouterShare> {
-    let routers = accounts.clone().map(|it| it.routers).max().unwrap_or(0);
-    let mut shares = BTreeMap::new();
-    for (&member, &count) in accounts.flat_map(|it| &it.against) {
-        let share = shares.entry(member).or_insert(RouterShare::Few);
-        if count > routers / 2 {
-            *share = RouterShare::Most;
+fn merged<'a>(accounts: impl Iterator<Item = &'a Complaints>) -> Complaints {
+    let mut all = Complaints::default();
+    for account in accounts {
+        all.routers = all.routers.max(account.routers);
+        for (&member, &count) in &account.against {
+            all.against.entry(member).and_modify(|most| *most = count.max(*most)).or_insert(count);
         }
     }
-    shares
+    all
 }
 
 impl Unreached {
+    /// How many routers cannot reach `member`.
+    pub fn against(&self, member: MemberId) -> u32 {
+        self.complaints.against.get(&member).copied().unwrap_or(0)
+    }
+
+    pub fn is_by_most(&self, member: MemberId) -> bool {
+        self.against(member) > self.complaints.routers / 2
+    }
+
     fn members(&self, now: Time) -> impl Iterator<Item = MemberId> {
         self.since.iter().filter(move |&(_, &since)| now >= since + COUNTS_AFTER).map(|(&member, _)| member)
     }
 
     pub fn keeps_clients_from(&self, primary: MemberId, now: Time) -> bool {
         let is_idle = now >= self.last_commit.1 + COUNTS_AFTER;
-        self.members(now).any(|member| member == primary)
-            && (is_idle || self.complaints.get(&primary) == Some(&RouterShare::Most))
+        self.members(now).any(|member| member == primary) && (is_idle || self.is_by_most(primary))
     }
 }
 
@@ -122,25 +126,28 @@ mod tests {
     #[test]
     fn a_share_is_of_the_most_routers_that_any_log_node_has() {
         let primary = MemberId::new(1);
-        let share = |accounts: &[(u32, u32)]| {
+        let is_by_most = |accounts: &[(u32, u32)]| {
             let account = |&(routers, count)| Complaints { routers, against: [(primary, count)].into() };
-            shares(Vec::from_iter(accounts.iter().map(account)).iter())[&primary]
+            let complaints = merged(Vec::from_iter(accounts.iter().map(account)).iter());
+            Unreached { complaints, ..Unreached::default() }.is_by_most(primary)
         };
-        assert_eq!(share(&[(1, 1), (5, 1)]), RouterShare::Few);
-        assert_eq!(share(&[(5, 4), (1, 1)]), RouterShare::Most);
+        assert!(!is_by_most(&[(1, 1), (5, 1)]));
+        assert!(is_by_most(&[(5, 4), (1, 1)]));
     }
 
     #[test]
     fn a_few_routers_count_only_while_nobody_commits() {
         let (primary, at) = (MemberId::new(1), Duration::from_secs);
-        let counts = |share, committed_at, now| {
-            let (complaints, since) = ([(primary, share)].into(), [(primary, at(10))].into());
+        let (few, most) = (1, 2);
+        let counts = |count, committed_at, now| {
+            let complaints = Complaints { routers: 3, against: [(primary, count)].into() };
+            let since = [(primary, at(10))].into();
             Unreached { complaints, since, last_commit: (Position(7), at(committed_at)) }
                 .keeps_clients_from(primary, at(now))
         };
-        assert!(!counts(RouterShare::Most, 0, 12));
-        assert!(counts(RouterShare::Most, 13, 13));
-        assert!(!counts(RouterShare::Few, 59, 60));
-        assert!(counts(RouterShare::Few, 10, 13));
+        assert!(!counts(most, 0, 12));
+        assert!(counts(most, 13, 13));
+        assert!(!counts(few, 59, 60));
+        assert!(counts(few, 10, 13));
     }
 }

@@ -163,7 +163,11 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Replace { member, with, target, newcomer } => {
             replace(&target, member, with, &newcomer).await
         }
-        Command::Wait { member, target, timeout } => wait_for_vote(&target.remote()?, member, timeout).await,
+        Command::Wait { member, target, timeout } => {
+            wait_for_vote(&target.remote()?, member, timeout).await?;
+            notes(&target)?.remove(member);
+            Ok(())
+        }
         Command::Prefer(wish) => set_preference(wish, Preference::Preferred).await,
         Command::Bar(wish) => set_preference(wish, Preference::Barred).await,
         Command::Allow(wish) => set_preference(wish, Preference::Normal).await,

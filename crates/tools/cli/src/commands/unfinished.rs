@@ -1,7 +1,8 @@
 //! The note with which an interrupted `synod member add` or `replace` goes on where it was.
 //!
 //! The cluster cannot tell a second run from an order for one more member, and it forgets the kind of a member that it has
-//! removed. So the note lies beside the operator's file, from before the first change until the command has finished.
+//! removed. So the note lies beside the operator's file, from before the first change until the command has finished,
+//! or `member wait` has seen the newcomer join.
 
 use std::fs;
 use std::path::PathBuf;

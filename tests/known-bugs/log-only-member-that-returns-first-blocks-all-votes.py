@@ -1,5 +1,6 @@
 """Four full members and three log-only ones lose three disks: a minority. The log-only member comes back first, and then the two full ones.
 All must regain their votes unaided. In the control the full ones come back first.
+It is played on request.
 """
 
 from lib import *

@@ -5,6 +5,7 @@ are a majority, and take writes.
 Expected: member 5 "gets its vote back if the others are a majority" (incidents.md; guarantee 17).
 Happens: it copies the whole log, and stays without a vote for as long as member 3 is away. The next failure stops all writes.
 With `control` member 3 stays up, and member 5 votes within seconds.
+It is played on request.
 """
 
 from logkit import *
