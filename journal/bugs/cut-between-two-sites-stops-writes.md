@@ -28,3 +28,4 @@ The first version stopped writes in three new ways. The simulator's one router c
 | A member stood back for four periods, though its successor had died | It stops when it hears of a lease in a later epoch | `stood-back-member-cannot-take-over.py` |
 
 The cost is two more added fields. Nobody gives way to an older build, whose pong says nothing. If half of the routers or more are at the primary's site, it stays, and the clients of the others wait for the link.
+A member whose successor dies before one heartbeat has arrived still waits out its four periods. Status can say healthy that early, so the third script waits until the member follows.
