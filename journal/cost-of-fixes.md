@@ -72,7 +72,7 @@ its cluster, and other payments of several round trips followed. Payments a seco
 
 After 74099735, MariaDB's [reordering was deleted](bugs/reordering-shows.md). Each request of a strong session is now confirmed by itself, and
 PostgreSQL checks each query's tables against its snapshot. So 97bbc832 was compared with 4b19dad3, on the same day, by the
-same method and on the same kind of machine. Fixes merged after 4b19dad3 were not measured.
+same method and on the same kind of machine. Fixes merged after 4b19dad3 are in [the next section](#the-latest-fixes-up-to-5bb1c138).
 
 Each closed loop lasted 6 s, and an engine's loops ran in the table's order. Every check of the answers passed, no attempt in a
 closed loop failed, no cluster failed over, and no run was dropped. Payments or reads a second:
@@ -106,8 +106,38 @@ The p99 of two of those loops rose steeply. In ms:
 - The first pair of runs was the most disturbed. The cores waited for their host for 29 s in all in the old commit's run and 16 s
   in the new one's, against 2 to 8 s in the others. That may explain the row store's 104,110 and MariaDB's 40,098 reads.
 
+## The latest fixes, up to 5bb1c138
+
+97bbc832 was compared with 5bb1c138 on 2027-01-10, by the same method and on the same kind of machine, with closed loops
+of 6 s in the table's order. Every check of the answers passed, and so did `synod verify` on each cluster. No attempt failed,
+no cluster failed over, and no run was dropped. Payments or reads a second, unless the row says otherwise:
+
+| Figure | 97bbc832: runs 1 / 2 / 3 | Median | 5bb1c138: runs 1 / 2 / 3 | Median | Ratio | Ranges |
+|---|---|--:|---|--:|--:|---|
+| PostgreSQL, `main` (128) | 17,060 / 17,067 / 17,850 | 17,067 | 14,269 / 15,973 / 15,905 | 15,905 | 0.93 | **apart** |
+| PostgreSQL, `five-trips` (16) | 6,225 / 6,463 / 6,679 | 6,463 | 6,328 / 6,437 / 6,359 | 6,359 | 0.98 | overlap |
+| PostgreSQL, `reads` (64) | 55,838 / 74,746 / 73,940 | 73,940 | 70,994 / 72,776 / 62,926 | 70,994 | 0.96 | overlap |
+| MariaDB, `main` (256) | 22,325 / 27,329 / 25,606 | 25,606 | 13,896 / 13,736 / 13,280 | 13,736 | 0.54 | **apart** |
+| MariaDB, `five-trips` (16) | 6,032 / 6,798 / 6,456 | 6,456 | 6,138 / 6,075 / 5,791 | 6,075 | 0.94 | overlap |
+| Row store, `main` (1,000) | 114,776 / 128,116 / 135,860 | 128,116 | 135,067 / 143,672 / 150,251 | 143,672 | 1.12 | overlap |
+| PostgreSQL, `main` (128), p99 in ms | 12.9 / 12.3 / 11.8 | 12.3 | 15.7 / 13.8 / 13.1 | 13.8 | 1.12 | **apart** |
+| MariaDB, `main` (256), p99 in ms | 20.4 / 16.6 / 17.6 | 17.6 | 126.0 / 126.0 / 127.6 | 126.0 | 7.14 | **apart** |
+
+- **The main payments have lost about what they had at 4b19dad3:** 46% on MariaDB (49% then) and 7% on PostgreSQL (8% then).
+  So no further cost shows, but 4b19dad3 itself did not run in this series.
+- **The cost of PostgreSQL's new planner hook (fcb29a20), which walks every `SELECT`, is undecided.** The median of `reads` is
+  4% lower, and the ranges are wide. Every new run lies below the two better old ones. The read is of one row by its key,
+  so it says nothing about large queries.
+- The other overlapping ranges show neither a loss nor a gain. The cores waited for their host for 57 / 13 / 9 s in all in the
+  old commit's runs, and 26 / 4 / 16 s in the new one's. The first old run was that commit's slowest in every row, and
+  it alone makes the ranges of `reads` and of both `five-trips` overlap, so a small cost there is not excluded.
+- **Not measured:** the whole page images that PostgreSQL logs after a promotion (d2a5dadf), and the extra flush in MariaDB's
+  schema changes (3f0f4866). No loop here has a failover or a schema change. Nor were the probed rates, `for-update`,
+  `inserts-first` or MariaDB's `reads` measured again.
+
 ## Repeating it
 
 The script started each of `bench/systems.py`'s Synod systems, and called `work.pay` with the rate `max` for the closed loops. The probes were `search.bracket` over `work.probe`.
 The row with uniform accounts is `synod load --skew=uniform --style=interactive --for-update`. `bench/run --rows main,for-update` measures the same at full length.
 For the later fixes, the rows are `main,inserts-first,for-update,five-trips,reads`.
+For the latest, they are `main,five-trips,reads`.
