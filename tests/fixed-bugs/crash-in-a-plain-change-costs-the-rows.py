@@ -1,10 +1,9 @@
 """On MariaDB, a crash inside some plain `CREATE TABLE`s and changes of an index costs that member its rows.
 
-More cases: fulltext, spatial, online
+More cases: spatial, online
 A replica is killed just as it has run a change of an ordinary table. In the first case the cluster has, in another
 database, a partitioned table with a hyphen in its name.
-In `fulltext` the change is `CREATE FULLTEXT INDEX`, in `spatial` `CREATE SPATIAL INDEX`, and in `online`
-`ALTER ONLINE TABLE`.
+In `spatial` the change is `CREATE SPATIAL INDEX`, and in `online` `ALTER ONLINE TABLE`.
 
 Expected: "A crash inside CREATE, ALTER, RENAME or TRUNCATE TABLE ... or a change of an index costs nothing".
 Before the fix: the member gave up all its rows, and was rebuilt.
@@ -16,7 +15,6 @@ from lib import *
 CREATE = "CREATE TABLE invoice (id INT PRIMARY KEY, payments INT)"
 CASES = dict(
     hyphen=("audit-log", CREATE, CREATE),
-    fulltext=("audit_log", "CREATE FULLTEXT INDEX i ON note (body)", "ALTER TABLE note ADD FULLTEXT INDEX i (body)"),
     spatial=("audit_log", "CREATE SPATIAL INDEX i ON note (place)", "ALTER TABLE note ADD SPATIAL INDEX i (place)"),
     online=("audit_log", "ALTER ONLINE TABLE note ADD n INT", "ALTER TABLE note ADD n INT, LOCK = NONE"),
 )

@@ -19,12 +19,11 @@ use crate::half_drop::are_unknown;
 use crate::{Stamp, definitions, tokens};
 
 /// How the statements begin that the server makes atomic. Each changes a definition or a table's ID, or else no row.
-const ALTERATIONS: [&str; 7] = [
+const ALTERATIONS: [&str; 6] = [
     "alter table ",
     "alter online table ",
     "create index ",
     "create unique index ",
-    "create fulltext index ",
     "create spatial index ",
     "drop index ",
 ];
