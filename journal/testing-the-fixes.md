@@ -111,7 +111,24 @@ Its scripts tear the page themselves, since `Rig.cut_power(torn=True)` did not o
 A replay of `synod tail` gave exactly the rows after 95,539 payments and 18 faults. Django and `psycopg_pool` made each of 42,471 payments once through 97 faults, and 86 of 86 finished `pg_dump`s added up.
 It found twelve bugs. Buckets, rolling upgrades and PostgreSQL's cut-over were not tried.
 
+## The fixes after that hour
+
+Each had a tester for about half an hour, and each tester found harm that the fixes had done. None of them ran PostgreSQL 16 to 18.
+
+| Fixes | What held | Finds | Caused by the fixes |
+|---|---|--:|--:|
+| PostgreSQL's IDs, waits and cancels | 11,585 racing lookups through 22 faults, and two rolling upgrades | 9 | 4 |
+| MariaDB's aborts, IDs and binlog | 34,144 IDs and about 7,250 binlog positions through 22 faults | 10 | 6 |
+| Cut links and members' changes | 4,150 rows through 36 faults, and 44 interrupted replacements | 8 | 7 |
+| Sequences, donors, partitions and the way back | About 90,000 values of sequences through 39 faults and a rolling upgrade | 5 | 2 |
+| PostgreSQL's power cuts | 17,540 payments through 111 rounds of torn power cuts | 4 | 2 |
+
+The mends of those finds were read, but only two of them were attacked in turn.
+
 ## What was taken back
 
+Five fixes were undone, each because it had traded a refusal, a rebuild or a needless `unclear` for a loss or a wrong answer:
+[a write's count as the end of an attempt](bugs/postgres-declined-payment-reads-unclear.md), [preparing a batch anew](bugs/batch-fails-for-ever-after-a-change.md), [blanking torn builds](bugs/postgres-power-cut-amid-an-index-build-costs-the-rows.md), [keeping the rows after `CREATE FULLTEXT INDEX`](bugs/crash-in-a-plain-change-costs-the-rows.md), and a log-only member's vote beside an absent store.
+
 The merge 981176be chose a rebuild's donors more carefully, refused writes beside the log, and had `verify` compare eight settings. It was reverted, since its refusal of `LOCK TABLES` in `mysql` broke a fault test in `holdups`.
-By reading, it would also raise a false alarm during a rolling upgrade, could hold a repair up without a limit, and could still copy a donor that it had failed to compare. Those fixes have since been made anew, and no tester has had them yet.
+By reading, it would also raise a false alarm during a rolling upgrade, could hold a repair up without a limit, and could still copy a donor that it had failed to compare. Those fixes have since been made anew.
