@@ -122,6 +122,7 @@ Each had a tester for about half an hour, and each tester found harm that the fi
 | Cut links and members' changes | 4,150 rows through 36 faults, and 44 interrupted replacements | 8 | 7 |
 | Sequences, donors, partitions and the way back | About 90,000 values of sequences through 39 faults and a rolling upgrade | 5 | 2 |
 | PostgreSQL's power cuts | 17,540 payments through 111 rounds of torn power cuts | 4 | 2 |
+| Crashes at the end of MariaDB's schema changes | 620 changes beside writers, and about 245 kills | 3 | 1 |
 
 The mends of those finds were read, but only two of them were attacked in turn.
 
