@@ -2754,3 +2754,9 @@ Each check was made by somebody who had not written the change.
 - **`way-back-passes-a-failed-replication.py`** and `way-back-goes-on-after-its-refusal.py` make replication fail by a stray file. An independent test found that their function no longer does, so that the first proved nothing. Both now wait for the error. *Check: stricter,* since the first now waits for the error.
 - **`new-disk-after-a-force-never-rejoins.py`** and `lost-disk-steps-omit-the-options-file.py` copy the member's whole folder, since the fix was to the runbook. With the old steps they still fail. *Check: as strict for the new runbook,* though they would not notice if that went back.
 - **`stood-back-member-cannot-take-over.py`** waits until the member follows its successor, and 2 s more, before that is killed. As first written it failed one run of two with the fix. *Check: weaker,* since it leaves out a successor that dies before its first heartbeat. That case is a known issue.
+- **`postgres-wait-beside-a-frozen-store-ignores-its-limit.py`** also demands an answer from a lookup. *Check: stricter,* though it still takes any answer.
+- **`failed-rename-reads-committed.py`** demands exactly 1050 and `void`, on three members and from `synod txn`. *Check: stricter.*
+- **`status-advises-a-vouch-that-loses-a-forces-writes.py`** vouches even without advice, and the advice alone fails it. *Check: stricter.*
+- **`Home`**, in `synod-cluster`, ends a run of CI in which a test hangs. *Check: it weakens no assertion,* but leaves other tests' clusters running. That it acts only in CI came after the check.
+- **The outside check** [lost many excuses](outside-excuses.md). D53 now counts all clients' commits, and D54 takes its epochs from the log nodes, since both had raised false alarms. A procedure's own 1644 no longer denies its note.
+  `known.py` newly takes a session that outlives `recovering`, and on MariaDB a declined function's `unclear`. *Check: pending.* Only the one who merged it has read it, and not all of it.

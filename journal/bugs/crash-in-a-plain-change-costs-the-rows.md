@@ -16,4 +16,4 @@ Any second such index after a crash does that, however it is spelled: see `tests
 
 **Cost.** None known.
 
-**Test.** `tests/fixed-bugs/crash-in-a-plain-change-costs-the-rows.py`.
+**Tests.** `tests/fixed-bugs/crash-in-a-plain-change-costs-the-rows.py`. `crash-in-a-second-fulltext-index-empties-the-first.py`, beside it, fails with the attempt.

@@ -12,4 +12,4 @@ Asking the catalog was rejected: it needs a running server, it does not show the
 An independent test of the fix showed that a committed file can lack its notes too: after a power cut, if a checkpoint came amid its rewrite, and after an interrupted first start of this release.
 One flipped bit then had the member answer with 774 of 1,000 rows. A needless rebuild is the lesser harm, so the attempt is undone.
 
-**Tests.** `tests/known-bugs/postgres-power-cut-amid-an-index-build-costs-the-rows.py` shows the bug. The two `-blanks-committed-rows.py` scripts in `tests/fixed-bugs` fail with the attempt.
+**Tests.** `tests/known-bugs/postgres-power-cut-amid-an-index-build-costs-the-rows.py` shows the bug. `postgres-start-after-a-power-cut-blanks-committed-rows.py` and `postgres-second-start-after-an-upgrade-blanks-committed-rows.py`, in `tests/fixed-bugs`, fail with the attempt.
