@@ -159,9 +159,9 @@ impl Protocol for ClientFirst {
         (member == B).then_some((store, Vec::new()))
     }
 
-    async fn refuse(&self, client: &mut TcpStream, why: Refusal) -> std::io::Result<()> {
+    async fn refuse(&self, client: &mut TcpStream, why: Refusal) -> std::io::Result<Option<Vec<u8>>> {
         while client.read_u8().await? != b'\n' {}
-        client.write_all(why.message().as_bytes()).await
+        client.write_all(why.message().as_bytes()).await.map(|()| None)
     }
 
     fn is_whole_request(&self, _: usize, bytes: &[u8]) -> bool {

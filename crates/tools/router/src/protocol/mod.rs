@@ -42,7 +42,12 @@ pub trait Protocol: Send + Sync + 'static {
     }
 
     /// Tells a client why it gets no session. Nothing has been read from it or sent to it yet.
-    fn refuse(&self, client: &mut TcpStream, why: Refusal) -> impl Future<Output = io::Result<()>> + Send;
+    /// A request that [is for another session](Self::is_for_another_session) needs none, and is returned unanswered.
+    fn refuse(
+        &self,
+        client: &mut TcpStream,
+        why: Refusal,
+    ) -> impl Future<Output = io::Result<Option<Vec<u8>>>> + Send;
 
     /// Whether `bytes` begin with the client's whole request in this `round` of its login, counted from 0. Until then the
     /// store has nothing to queue, so the client takes no turn.

@@ -30,9 +30,9 @@ impl Protocol for MySql {
         }
     }
 
-    async fn refuse(&self, client: &mut TcpStream, why: Refusal) -> io::Result<()> {
+    async fn refuse(&self, client: &mut TcpStream, why: Refusal) -> io::Result<Option<Vec<u8>>> {
         let error = ServerError::new(1040, "08004", why.message());
-        client.write_all(&first_packet(|out| error.encode(out))).await
+        client.write_all(&first_packet(|out| error.encode(out))).await.map(|()| None)
     }
 
     fn is_whole_request(&self, _: usize, bytes: &[u8]) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! A request to cancel a statement comes on a connection of its own. It is relayed like a login, and so reaches the primary
 //! that has the session. After a failover it reaches one that does not know its key, and has no effect. From the readers' port,
-//! or while no primary takes connections, it goes to every member.
+//! from a full router, or while no primary takes connections, it goes to every member.
 
 use std::io;
 use std::time::Duration;
@@ -50,22 +50,25 @@ impl Protocol for Postgres {
         request.get(4..8) == Some(&CANCEL_REQUEST.to_be_bytes())
     }
 
-    async fn refuse(&self, client: &mut TcpStream, why: Refusal) -> io::Result<()> {
+    async fn refuse(&self, client: &mut TcpStream, why: Refusal) -> io::Result<Option<Vec<u8>>> {
         // A client shows an error only once it has sent its login.
         let hear_login = async {
             for _ in 0..=ENCRYPTION_REQUESTS.len() {
                 let body = read_body(client).await?;
                 if !ENCRYPTION_REQUESTS.iter().any(|request| body == request.to_be_bytes()) {
-                    break;
+                    return Ok(with_length(&body));
                 }
                 client.write_all(b"N").await?;
             }
-            io::Result::Ok(())
+            io::Result::Ok(Vec::new())
         };
-        timeout(FIRST_MESSAGE_WITHIN, hear_login).await??;
+        let request = timeout(FIRST_MESSAGE_WITHIN, hear_login).await??;
+        if self.is_for_another_session(&request) {
+            return Ok(Some(request));
+        }
         let code = if why == Refusal::Full { TOO_MANY_CONNECTIONS } else { CANNOT_CONNECT_NOW };
         let fields = [&b"SFATAL\0VFATAL\0C"[..], code, b"\0M", why.message().as_bytes(), b"\0\0"].concat();
-        client.write_all(&[&b"E"[..], &with_length(&fields)].concat()).await
+        client.write_all(&[&b"E"[..], &with_length(&fields)].concat()).await.map(|()| None)
     }
 
     fn is_whole_request(&self, _: usize, bytes: &[u8]) -> bool {
