@@ -4,9 +4,8 @@ More cases: mariadb
 A client reads without a pause over one connection. Its replica loses its links to the other members, who go on.
 
 Expected: the router closes the session after 5 s and two lease periods, and the client goes to the healthy replica.
-Happens: each read gets 1205, which the router takes for an answer. Pings succeed, so no pool drops the connection.
+The bug: each read gets 1205, which the router takes for an answer. Pings succeed, so no pool drops the connection.
 The control pauses the replica's store instead.
-It is played on request.
 """
 
 from lib import *

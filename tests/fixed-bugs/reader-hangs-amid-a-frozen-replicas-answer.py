@@ -3,9 +3,8 @@
 A report reads 60 MB from the row store. Its replica's store is paused once the first row has come.
 
 Expected: the router closes the session after 5 s and two lease periods.
-Happens: it is still waiting after 45 s.
+The bug: it is still waiting after 45 s.
 In the control the store is paused just before the request.
-It is played on request.
 """
 
 from lib import *
