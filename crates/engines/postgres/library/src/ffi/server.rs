@@ -214,9 +214,15 @@ pub fn waits_for_lightweight_lock(index: usize) -> bool {
 }
 
 /// Has [`crate::session::leave`] called when this process exits.
+///
+/// A worker may first commit inside `PG_ENSURE_ERROR_CLEANUP`, which fails if the earlier list has grown meanwhile.
 pub fn call_at_exit() {
-    // SAFETY: the callback takes no argument.
-    unsafe { pg::before_shmem_exit(Some(hooks::on_exit), 0) }
+    // SAFETY: the callback takes no argument, and shared memory outlasts both lists.
+    unsafe {
+        let register =
+            if pg::MyBackendType == pg::B_BG_WORKER { pg::on_shmem_exit } else { pg::before_shmem_exit };
+        register(Some(hooks::on_exit), 0);
+    }
 }
 
 /// Whether a cancel or another signal waits to be handled.
