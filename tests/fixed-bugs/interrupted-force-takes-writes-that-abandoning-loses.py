@@ -43,11 +43,17 @@ for file in glob.glob(f"{cluster.dir}/generation-*") + glob.glob(f"{cluster.dir}
     os.remove(file)
 for part in ("log", "store"):
     os.rename(f"{cluster.dir}/m1/{part}", f"{WORK}/aside-{part}")
+if case("own-disk"):
+    os.mkdir(f"{cluster.dir}/m1/log")
+    succeed(command("mkfs.ext4", "-q", "disk", "256M"))
+    succeed(command("mount", "-o", "loop", "disk", f"{cluster.dir}/m1/log"))
+    atexit.register(command, "umount", "--lazy", f"{cluster.dir}/m1/log")
 cluster.must("down")
 cluster.synod("up")
 if "abandoning that would lose its commits" in cluster.output(1, "log"):
     need(not CONTROL, "a member that was never forced refuses to start")
     cluster.must("down")
+    command("umount", f"{cluster.dir}/m1/log")
     for part in ("log", "store"):
         shutil.rmtree(f"{cluster.dir}/m1/{part}", ignore_errors=True)
         os.rename(f"{WORK}/aside-{part}", f"{cluster.dir}/m1/{part}")
