@@ -9,6 +9,8 @@ use anyhow::Result;
 use synod_client::protocol::Call;
 use synod_config::Config;
 use synod_net::{Credentials, Listener, generation};
+use synod_segments::RealFolder;
+use synod_storage::stored_generation;
 use synod_telemetry::Metrics;
 use synod_types::Generation;
 
@@ -26,11 +28,17 @@ pub fn note(credentials: &Credentials) {
     }
 }
 
-/// The generation in which the member has served, if it would begin a new log in an earlier one.
+/// The generation in which the member has served, if it would go on in an earlier one.
 pub fn abandoned(config: &Config, credentials: &Credentials) -> Result<Option<Generation>> {
-    let has_log = config.log.dir.read_dir().is_ok_and(|mut files| files.next().is_some());
-    let Some(file) = file(credentials).filter(|_| !has_log) else { return Ok(None) };
-    Ok(Some(generation::read(&file)?).filter(|served| *served > credentials.generation()))
+    let Some(file) = file(credentials) else { return Ok(None) };
+    let served = generation::read(&file)?;
+    if served <= credentials.generation() {
+        return Ok(None);
+    }
+    // Opening would make the folder, in the way of the one that is to be put back.
+    let dir = &config.log.dir;
+    let stored = if dir.exists() { stored_generation(&RealFolder::open(dir)?)? } else { None };
+    Ok((stored < Some(served)).then_some(served))
 }
 
 /// Does nothing but tell each caller of the generation in which the member has `served`. If it merely seemed to be down, an

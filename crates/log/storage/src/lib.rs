@@ -27,4 +27,5 @@ pub use point::{FOUNDING, span_of};
 pub use recover::{Opened, Reincarnation};
 pub use remains::Remains;
 pub use spans::Spans;
+pub use state::stored_generation;
 pub use storage::{Options, Storage};

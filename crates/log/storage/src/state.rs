@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use synod_segments::{File, FileIdentity, Folder, Point, Wrapper};
-use synod_types::{ClusterId, Durable, codec};
+use synod_types::{ClusterId, Durable, Generation, codec};
 
 use crate::receipt::StateVersion;
 
@@ -51,6 +51,11 @@ impl StateCopy {
         saved.durable.base.epochs = epochs;
         Ok(saved)
     }
+}
+
+/// The generation of the log in `folder`, if one is there. It changes nothing.
+pub fn stored_generation(folder: &dyn Folder) -> io::Result<Option<Generation>> {
+    Ok(FoundState::read(folder)?.newest().map(|saved| saved.durable.generation))
 }
 
 /// The state files as they were found.
