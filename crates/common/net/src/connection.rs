@@ -41,6 +41,11 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// Ends the connection once sent bytes have gone unacknowledged for `user_timeout`. Keepalive does not run while they wait.
+    pub fn set_user_timeout(&self, user_timeout: Duration) -> io::Result<()> {
+        self.socket.set_user_timeout(user_timeout)
+    }
+
     /// The connection. The current runtime does all its I/O, so call this where it will be served.
     pub fn into_connection(self) -> Connection {
         self.socket.move_here();

@@ -5,12 +5,15 @@ use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
+
+use crate::connection::set_user_timeout;
 
 /// A shared handle on a socket, which closes when the last clone is dropped.
 #[derive(Clone)]
@@ -47,6 +50,11 @@ impl Socket {
         let ends = |stream: &TcpStream| Some((stream.local_addr().ok()?.ip(), stream.peer_addr().ok()?.ip()));
         let ends = self.0.lock().stream.as_ref().and_then(ends);
         ends.is_some_and(|(local, peer)| local == peer || peer.is_loopback())
+    }
+
+    pub fn set_user_timeout(&self, user_timeout: Duration) -> io::Result<()> {
+        let state = self.0.lock();
+        set_user_timeout(state.stream.as_ref().ok_or(io::ErrorKind::NotConnected)?, user_timeout)
     }
 
     /// From now on the current runtime waits for this socket, and no other thread is involved.

@@ -20,6 +20,9 @@ const HEARTBEAT_EVERY: Duration = Duration::from_millis(2);
 /// A router repeats its complaint more often than this, unless it is frozen or cut off itself.
 const COMPLAINT_LASTS: Duration = Duration::from_secs(3);
 
+/// A router whose machine has not taken a heartbeat for this long no longer counts. It would seem content with every member.
+const LOST_AFTER: Duration = Duration::from_secs(3);
+
 /// The routers that are being served.
 #[derive(Default)]
 pub struct Routers(Arc<Mutex<Roll>>);
@@ -76,6 +79,9 @@ pub async fn serve(
     mut views: watch::Receiver<View>,
     router: Option<Router>,
 ) -> Result<(), Error> {
+    if router.is_some() {
+        caller.set_user_timeout(LOST_AFTER)?;
+    }
     let Connection { sender, mut receiver, .. } = caller.into_connection();
     let tell = async {
         loop {

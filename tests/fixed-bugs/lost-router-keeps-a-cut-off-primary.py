@@ -3,9 +3,8 @@
 Steps: two full members, a log-only one and two routers. One router's machine loses power. Ten seconds later member 1, the
 primary, is cut off from member 2 and from the other router. Members 2 and 3 are a majority with a store, and that router reaches both.
 Expected: the only router complains, so a new primary takes writes within about 10 s (the brief; guarantee 17).
-Happens: the log nodes count two routers until the kernel gives the dead connection up, after a quarter of an hour. Nothing commits.
+The bug: the log nodes count two routers until the kernel gives the dead connection up, after a quarter of an hour. Nothing commits.
 With `control` that router is killed, and its machine closes its connections. It needs nftables.
-It is played on request.
 """
 
 from routerkit import *
