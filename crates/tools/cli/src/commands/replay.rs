@@ -42,7 +42,7 @@ pub struct Replayed {
 
 /// What a replay has shown.
 pub struct Trial {
-    /// The position that it has reached.
+    /// The position that it has reached, not counting the result of a schema change that it was asked to end with.
     pub position: Position,
     /// The sums of the backup's own rows, and of those at the end, if they were asked for and could be had.
     pub start: Option<RowSums>,
@@ -124,12 +124,7 @@ impl<'a> Replayer<'a> {
     pub async fn plan(&self, backup: &Backup, position: Position, is_a_limit: bool) -> Result<RestorePlan> {
         let inventory = self.inventory;
         let plan = inventory.plan(backup, position)?;
-        let engine = driver(self.template.engine);
-        let is_schema_change = |txn: Txn<'_>| engine.kind_of(txn.payload) == RecordKind::Announcement;
-        if !engine.announces_schema_changes()
-            || (position == backup.position && !is_a_limit)
-            || inventory.look_at(position, is_schema_change).await? != Some(true)
-        {
+        if (position == backup.position && !is_a_limit) || !self.is_amid_a_change(position).await? {
             return Ok(plan);
         }
         if !is_a_limit {
@@ -141,6 +136,25 @@ impl<'a> Replayer<'a> {
             );
         }
         inventory.plan(backup, position.previous()).context(Unusable::of(backup))
+    }
+
+    /// Whether the archive has a schema change at `position` whose result comes next.
+    async fn is_amid_a_change(&self, position: Position) -> Result<bool> {
+        let engine = driver(self.template.engine);
+        let is_schema_change = |txn: Txn<'_>| engine.kind_of(txn.payload) == RecordKind::Announcement;
+        Ok(engine.announces_schema_changes()
+            && self.inventory.look_at(position, is_schema_change).await? == Some(true))
+    }
+
+    /// Plans to reach the rows that `backup` has at `position` by the log alone. A backup that ends with a schema change has run
+    /// it, which a replay does only if it gets the result too.
+    pub async fn plan_from_founding(
+        &self,
+        backup: &Backup,
+        position: Position,
+    ) -> Result<Option<RestorePlan>> {
+        let end = if self.is_amid_a_change(position).await? { position.next() } else { position };
+        Ok(self.inventory.plan_from_founding(backup, end))
     }
 
     /// Fetches the backup, has the engine read all of its pages, and replays the log on it. The rows are `summed` on the way.
@@ -207,7 +221,9 @@ impl<'a> Replayer<'a> {
 
     /// Restores `position` from `backup`, on trial.
     pub async fn try_out(&self, backup: &Backup, position: Position, summed: &[Moment]) -> Result<Replayed> {
-        self.run(&self.plan(backup, position, false).await?, summed).await
+        let mut replayed = self.run(&self.plan(backup, position, false).await?, summed).await?;
+        replayed.trial.position = replayed.trial.position.min(position);
+        Ok(replayed)
     }
 
     /// Whether a trial of `backup` alone cannot fail for lack of room. A server's own files take less than its memory.

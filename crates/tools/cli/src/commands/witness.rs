@@ -3,7 +3,7 @@
 //! The members' comparison speaks only for the rows that a backup was copied from, and a replay alone for the copy. `restore`,
 //! `backup verify` and `backup prune` all ask for one here, and all go by [`Backup::accepted_from`] if there is none.
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use synod_backup::{Backup, Error, Proof, RestorePlan, Standing};
 use synod_config::Config;
 use synod_runtime::{Moment, RowSums};
@@ -80,16 +80,18 @@ impl Replayer<'_> {
 
     /// The same for a backup that no other can bear out.
     async fn run_first(&self, plan: &RestorePlan) -> Result<Replayed> {
-        if self.plan_by_the_log(plan).is_none() {
+        if self.plan_by_the_log(plan).await?.is_none() {
             do_without_witness(&plan.backup, plan.position)?;
             return self.run(plan, &[]).await;
         }
         self.hold_against_the_log(plan, self.run(plan, &[Moment::Start]).await?, false).await
     }
 
-    fn plan_by_the_log(&self, plan: &RestorePlan) -> Option<RestorePlan> {
-        let backup = &plan.backup;
-        self.inventory.plan_from_founding(backup, plan.position).filter(|_| self.can_ask_the_log(backup))
+    async fn plan_by_the_log(&self, plan: &RestorePlan) -> Result<Option<RestorePlan>> {
+        match self.can_ask_the_log(&plan.backup) {
+            true => self.plan_from_founding(&plan.backup, plan.position).await,
+            false => Ok(None),
+        }
     }
 
     /// Gives the rows `copied` by `plan`, or those of the whole log if it contradicts them. It may stay silent if a trusted
@@ -101,7 +103,7 @@ impl Replayer<'_> {
         agreed: bool,
     ) -> Result<Replayed> {
         let backup = &plan.backup;
-        if let Some(to_end) = self.plan_by_the_log(plan) {
+        if let Some(to_end) = self.plan_by_the_log(plan).await? {
             match self.compare_with_the_log(backup, &copied).await {
                 Testimony::Agrees => return Ok(copied),
                 Testimony::Silent => {}
@@ -220,13 +222,19 @@ impl Replayer<'_> {
     /// The log counts as a trusted backup does. But the accounts at the founding are unknown, so a difference in accounts only
     /// keeps it from speaking for a suspect backup.
     async fn compare_with_the_log(&self, backup: &Backup, copied: &Replayed) -> Testimony {
-        let plan = self.inventory.plan_from_founding(backup, backup.position);
-        let Some(plan) = plan.filter(|_| self.can_ask_the_log(backup)) else { return Testimony::Silent };
+        if !self.can_ask_the_log(backup) {
+            return Testimony::Silent;
+        }
         let name = backup.name();
         tracing::info!("also replaying the log from the founding, to compare it with backup {name}");
-        let logged = self.founder(copied).run(&plan, &[Moment::End]).await.map(|it| it.trial.end);
+        let replay = async {
+            let plan = self.plan_from_founding(backup, backup.position).await?;
+            let plan =
+                plan.context("the archive lacks the result of the schema change with which it ends")?;
+            anyhow::Ok(self.founder(copied).run(&plan, &[Moment::End]).await?.trial.end)
+        };
         let logged =
-            logged.inspect_err(|error| tracing::warn!("backup {name} cannot be compared: {error:#}"));
+            replay.await.inspect_err(|error| tracing::warn!("backup {name} cannot be compared: {error:#}"));
         let Some((by_log, by_copy)) = logged.ok().flatten().zip(copied.trial.start.as_ref()) else {
             return Testimony::Silent;
         };

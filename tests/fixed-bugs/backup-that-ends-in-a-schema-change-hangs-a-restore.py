@@ -3,10 +3,9 @@
 Steps: back up beside schema changes, until a backup ends between a change and its result. That is usual if the backup is the
 primary's, as in a cluster of one, and rare if it is a replica's. Verify the place, and restore it.
 Expected: both succeed, since every backup is confirmed and the log is whole.
-Happens: the replay of the older backup goes on to the result, one position too far, so the two "could not be compared". The
+The bug: the replay of the older backup goes on to the result, one position too far, so the two "could not be compared". The
 replay from the founding then ends with the change, and waits for its result for ever.
 With `control` the schema changes end before the backup begins.
-It depends on timing. It is played on request.
 """
 
 from toolskit import *
