@@ -4,7 +4,10 @@ Steps: members 2 and 3 lose power. `synod member force` loses its terminal (SIGH
 A client pays. Members 2 and 3 come back after all, and the operator follows the last paragraph of force.md, "A lost majority".
 Expected: a member that has taken writes refuses to go back, and the steps that it names keep the payment.
 With `control` the command ends before it has changed anything. The engine is a case: `rowstore`, `postgres`, or else MariaDB.
+With `own-disk` an empty disk is mounted at `log`, which needs loop devices.
 It is played on request.
+
+More cases: rowstore, postgres, own-disk
 """
 
 import shutil
