@@ -18,7 +18,7 @@ The client's `source` goes on after an error, so each later statement does nothi
 
 ## An independent test of the fix
 
-After `STOP SLAVE`, `START SLAVE` and `STOP SLAVE` with the cluster down, the relay log is discarded and both files name the same place, so the script passes. That is open: `tests/known-bugs/way-back-passes-a-retried-replication.py`.
+After `STOP SLAVE`, `START SLAVE` and `STOP SLAVE` with the cluster down, the relay log is discarded and both files name the same place, so the script passes. That was [fixed later](way-back-passes-a-retried-replication.md).
 Refusing stopped replication whose place in the relay log is 4 passed that script. But it also refused a server that had caught up and was then restarted, in `account-changes-open-the-closed-server.py`, and was taken out.
 
 The earlier scripts made replication fail by a function that is not `DETERMINISTIC`, which no longer stops it. They now use a stray file, and wait for the error.

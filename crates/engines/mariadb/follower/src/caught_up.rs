@@ -1,7 +1,9 @@
 //! Keeps the way back from reopening an old server that has not applied what the cluster has sent it.
 //!
 //! SQL cannot read `SHOW SLAVE STATUS`. So running replication is judged by its threads, and stopped replication by the two files
-//! in which the server notes its places. To start it again, and see whether it fails, would discard the relay log.
+//! in which the server notes its places. A start discards the relay log and any error, and makes both places alike. So they count
+//! only if the relay log has since got past its first file, as it does on reaching the cluster. Otherwise nothing is left to
+//! discard, and replication is started to hear from the cluster itself that it has sent everything.
 
 use synod_binlog::way_back::CLOSED;
 
@@ -13,6 +15,10 @@ const THREADS: &str = "FROM information_schema.processlist WHERE user = 'system 
 /// Whether the server has a source without a name.
 const HAS_SOURCE: &str = "(SELECT variable_value + 0 > 0 FROM information_schema.global_status
     WHERE variable_name = 'SLAVE_HEARTBEAT_PERIOD')";
+
+/// How often the cluster has said, since the source was last set, that it has sent everything.
+const HEARTBEATS: &str = "(SELECT variable_value + 0 FROM information_schema.global_status
+    WHERE variable_name = 'SLAVE_RECEIVED_HEARTBEATS')";
 
 /// A statement that lets replication apply what it has received, and fails unless that has surely been done. It has no `"`.
 pub fn demand() -> String {
@@ -27,20 +33,34 @@ pub fn demand() -> String {
     );
     let files = [
         read_lines("'master.info'", "@line, @received_file, @received"),
-        read_lines("@@relay_log_info_file", "@line, @line, @line, @applied_file, @applied"),
+        read_lines("@@relay_log_info_file", "@line, @relay_file, @relay_place, @applied_file, @applied"),
         read_lines("'multi-master.info'", "@named_source"),
     ]
     .join("\n    ");
+    let apply = format!("WHILE NOT {has_failed} AND {is_applying} DO DO SLEEP(0.05); END WHILE");
+    // The closing has stored its own GTID last, and no reset removes a later one.
+    let has_followed = format!(
+        "IFNULL((SELECT CONCAT_WS('-', domain_id, server_id, seq_no) <> '{CLOSED}'
+    FROM mysql.gtid_slave_pos ORDER BY sub_id DESC LIMIT 1), TRUE)"
+    );
+    let ask_the_cluster = format!(
+        "BEGIN DECLARE turns INT DEFAULT 0; DECLARE EXIT HANDLER FOR SQLEXCEPTION DO 0; SET @lacks = TRUE;
+    CHANGE MASTER TO MASTER_HEARTBEAT_PERIOD = 1; START SLAVE;
+    WHILE {HEARTBEATS} = 0 AND turns < 200 DO SET turns = turns + 1 + SLEEP(0.05); END WHILE;
+    IF {HEARTBEATS} > 0 THEN {apply}; SET @lacks = {has_failed}; END IF; END"
+    );
     format!(
         "BEGIN NOT ATOMIC IF @accept_loss IS NULL AND FIND_IN_SET('{CLOSED}', @@gtid_slave_pos) THEN
-    WHILE NOT {has_failed} AND {is_applying} DO DO SLEEP(0.05); END WHILE;
+    {apply};
     SET @lacks = {has_failed}, @received = NULL, @applied = NULL, @named_source = NULL;
     IF NOT EXISTS (SELECT 1 {THREADS} AND command = 'Slave_SQL') THEN
     BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION DO 0;
     CREATE OR REPLACE TEMPORARY TABLE mysql.synod_lines (line INT);
     {files} END;
     SET @lacks = @lacks OR @named_source IS NOT NULL
-    OR IFNULL((@received_file, @received) <> (@applied_file, @applied), {HAS_SOURCE}); END IF;
+    OR IFNULL((@received_file, @received) <> (@applied_file, @applied), {HAS_SOURCE} OR {has_followed});
+    IF NOT @lacks AND (@received + @applied) IS NOT NULL AND (@relay_file LIKE '%.000001' OR @relay_place = '4') THEN
+    {ask_the_cluster}; END IF; END IF;
     IF @lacks THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT =
     'this server may lack commits of the cluster. Let its replication catch up and run on, or begin with {WAIVE}';
     END IF; END IF; END"
