@@ -31,6 +31,14 @@ const IS_SPARED: &str = "command = 'Connect' OR user = 'unauthenticated user'";
 const NOTE_NEWEST: &str = "SELECT variable_value + 0, 0 INTO @newest, @turns
     FROM information_schema.global_status WHERE variable_name = 'CONNECTIONS'";
 
+/// Lists the accounts without which a stored program or a view fails. A cluster's configured users are not in its binlog.
+const MISSING_DEFINERS: &str = "SELECT DISTINCT definer AS 'Create these accounts, or what they have defined fails'
+    FROM (SELECT BINARY definer AS definer FROM information_schema.triggers
+    UNION SELECT BINARY definer FROM information_schema.views WHERE security_type = 'DEFINER'
+    UNION SELECT BINARY definer FROM mysql.proc WHERE security_type = 'DEFINER'
+    UNION SELECT BINARY definer FROM mysql.event) AS used
+    WHERE TRIM(TRAILING '@' FROM definer) NOT IN (SELECT TRIM(TRAILING '@' FROM BINARY CONCAT(User, '@', Host)) FROM mysql.global_priv)";
+
 /// The statements that close one server, and those that reopen it.
 pub struct Closing {
     pub account: Closer,
@@ -178,7 +186,7 @@ impl Closing {
             vec![SETTINGS.into(), SESSION.into(), "SET @has_left = FALSE".into()],
             vec![format!("EXECUTE IMMEDIATE \"{leave}\"")],
             opening.concat().into_iter().map(if_left).collect(),
-            vec![WAITING_EVENTS.into()],
+            vec![WAITING_EVENTS.into(), MISSING_DEFINERS.into()],
         ];
         Ok(Self { account, steps: steps.concat(), reopening: undoing.concat().join(";\n") + ";\n" })
     }

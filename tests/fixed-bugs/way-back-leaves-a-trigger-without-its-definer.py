@@ -5,7 +5,6 @@ the application, let the old server catch up, and return to it.
 Expected: the application can pay on the old server, or the script names the account that is missing.
 Happens: the script succeeds without a word, and each payment gets 1449, since configured users are not in the binlog.
 With `control` the application's account makes the trigger.
-It is played on request.
 """
 
 from lib import *
