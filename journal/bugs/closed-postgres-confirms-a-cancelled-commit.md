@@ -7,7 +7,7 @@
 **Cause.** A stock server has committed before it waits for a synchronous standby, and a cancel only ends that wait.
 
 **Fix.** The closing names a missing library in `local_preload_libraries`, which fails each login, and ends the open sessions. Synod's own sessions already override that setting, and any account can do so on purpose, unlike `session_preload_libraries`.
-A login that is under way throughout the closing still gets in, since SQL cannot see it: `tests/known-bugs/slow-login-passes-the-closing-of-postgres.py`.
+A login that is under way throughout the closing was [dealt with later](slow-login-passes-the-closing-of-postgres.md).
 
 **Cost.** Reading the closed server takes an option.
 

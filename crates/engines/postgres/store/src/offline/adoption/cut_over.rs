@@ -56,7 +56,8 @@ pub fn cut_over(
         let news = match (log(), look()) {
             (_, Err(_)) => format!("Waiting for the old server. {AFTER_A_CRASH}."),
             (LogState { beginning: Some(beginning), .. }, Ok(state)) => {
-                return this.confirm(beginning, &state);
+                this.confirm(beginning, &state)?;
+                return origin.outwait_logins(programs, tell);
             }
             (_, Ok(State { closed_at: Some(_), end: Some(_), .. })) => CLOSED.into(),
             (_, Ok(State { closed_at: Some(_), end: None, .. })) => RESTART.into(),

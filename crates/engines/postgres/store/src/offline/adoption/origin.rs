@@ -158,7 +158,41 @@ impl Origin {
                 ));
             }
         }
-        // A session outlives a promotion.
+        self.end_sessions(programs)
+    }
+
+    /// Waits for the logins that may have begun before the closing, and ends the sessions that they have become. Such a login has
+    /// the settings of its start, and shows only as a child process. If those cannot be listed, this outlasts the server's limit.
+    pub(super) fn outwait_logins(&self, programs: &Programs, tell: &dyn Fn(&str)) -> Result<(), Error> {
+        const LOGINS: &str = r"SELECT child FROM split_part(pg_read_file('postmaster.pid'), E'\n', 1) AS parent,
+                regexp_split_to_table(pg_read_file(format('/proc/%1$s/task/%1$s/children', parent)), ' ') AS child
+            WHERE child <> '' AND child NOT IN (SELECT pid::text FROM pg_stat_activity)
+                AND encode(pg_read_binary_file(format('/proc/%s/cmdline', child), 0, 200, true), 'escape') !~ ': logger \\000'";
+        // It applies once to the first packet, and once to the rest.
+        let limit = "SELECT 2 * setting::int + 1 FROM pg_settings WHERE name = 'authentication_timeout'";
+        let limit = Duration::from_secs(self.ask(programs, limit)?.parse().unwrap_or(1201));
+        let (began, mut awaited, mut has_told) = (Instant::now(), None::<Vec<String>>, false);
+        while began.elapsed() < limit {
+            if let Ok(logins) = self.ask(programs, LOGINS) {
+                let is_early = |it: &String| awaited.as_ref().is_none_or(|awaited| awaited.contains(it));
+                awaited = Some(logins.lines().map(String::from).filter(is_early).collect());
+            }
+            if awaited.as_ref().is_some_and(Vec::is_empty) {
+                break;
+            }
+            self.end_sessions(programs)?;
+            if began.elapsed() > Duration::from_secs(2) && !std::mem::replace(&mut has_told, true) {
+                tell(
+                    "The cluster is open. Waiting for logins that the old server may have begun before its closing.",
+                );
+            }
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        self.end_sessions(programs)
+    }
+
+    /// A session outlives a promotion.
+    fn end_sessions(&self, programs: &Programs) -> Result<(), Error> {
         let end_sessions = r"SELECT pg_terminate_backend(pid) FROM pg_stat_activity
             WHERE backend_type = 'client backend' AND pid <> pg_backend_pid() AND application_name !~ '^synod_\d+\M'";
         self.ask(programs, end_sessions).map(drop)
