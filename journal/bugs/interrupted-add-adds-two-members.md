@@ -17,5 +17,5 @@ Taking any learner without a vote for the unfinished one would have broken `memb
 
 The note outlived a joining that `member wait` had seen through. The next `member add` then added nobody, and a much later `member replace` removed a voter and added none.
 
-`member wait` now removes the note. One still stays if the operator runs neither command again, and the next run of the same command takes it up.
+`member wait` now removes the note. One still stays if the operator runs neither command again, and the next run of the same command takes it up, [unless the members have changed](unwatched-join-makes-replace-drop-a-voter.md).
 The scripts are `fixed-bugs/stale-note-makes-member-add-add-nobody.py` and `fixed-bugs/stale-note-makes-replace-drop-a-voter.py`.

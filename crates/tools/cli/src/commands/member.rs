@@ -183,7 +183,8 @@ fn notes(target: &Target) -> Result<Notes> {
 
 async fn grow(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> Result<()> {
     let (notes, request) = (notes(target)?, newcomer.request(None));
-    let wanted = wanted.or(notes.find(&request, None).map(|(id, _)| id));
+    let begun = notes.find(&request, wanted, &poll(&target.remote()?).await?)?;
+    let wanted = wanted.or(begun.map(|(id, _)| id));
     let (id, is_started) = add(target, wanted, newcomer.kind(), newcomer, &request).await?;
     if is_started {
         wait_for_vote(&target.remote()?, id, newcomer.wait).await?;
@@ -195,7 +196,8 @@ async fn grow(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) ->
 async fn replace(target: &Target, old: MemberId, with: Option<MemberId>, newcomer: &Newcomer) -> Result<()> {
     ensure!(with != Some(old), Usage("--with must name another member".into()));
     let (remote, notes, request) = (target.remote()?, notes(target)?, newcomer.request(Some(old)));
-    let (poll, begun) = (poll(&remote).await?, notes.find(&request, with));
+    let poll = poll(&remote).await?;
+    let begun = notes.find(&request, with, &poll)?;
     let is_out = match is_out(target, &poll, old) {
         // Not even the files have the old member any more.
         Err(_) if begun.is_some() => None,
@@ -222,7 +224,7 @@ async fn replace(target: &Target, old: MemberId, with: Option<MemberId>, newcome
         if is_new {
             choose_host(target.folder()?.as_ref(), &poll, newcomer)?;
         }
-        notes.write(&request, id, kind);
+        notes.write(&request, id, kind, &poll);
         remove(target, old, newcomer.wait).await?;
     }
     let (id, _) = add(target, with, Some(kind), newcomer, &request).await?;
@@ -301,7 +303,7 @@ async fn add(
             let kind = kind.unwrap_or_default();
             check_layout(&poll, id, kind)?;
             let addresses = prepare(folder.as_ref(), &poll, id, kind, newcomer)?;
-            notes(target)?.write(request, id, kind);
+            notes(target)?.write(request, id, kind, &poll);
             remote.insist(TIMEOUT, async |log| log.add_member_as(id, addresses.clone(), kind).await).await?;
             say!(
                 "Member {id} is a {}, at {}.",
