@@ -330,6 +330,10 @@ async fn add(
         Vec::from_iter(folder.processes_of(id).iter().map(|it| format!("`synod {}`", it.command())));
     let commands = commands.join(" and ");
     say!("Run {commands} (without --create) on {host}, from {}.", own.display());
+    say!(
+        "Then copy {} to each router's machine. A router that starts finds the cluster only through the members in that file.",
+        folder.router_file().display()
+    );
     Ok((id, false))
 }
 
