@@ -7,7 +7,7 @@
 **Cause.** Standbys counted for the median, and the earlier clock won a tie.
 
 **Fix.** Only a majority of the voters overrules the primary's clock.
-Clocks that were all ahead still mislead a restore. Refusing where times stand still was considered, but that does not show how far back the wrong times begin. It needs a mark in the log.
+Clocks that were all ahead were [dealt with later](restore-to-a-time-picks-another-point.md). Refusing where times stand still was considered, but that does not show how far back the wrong times begin. It needs a mark in the log.
 
 **Cost.** Of two voters, a primary whose clock is ahead now gives commits that time, and later ones stand still until it has come.
 

@@ -207,8 +207,23 @@ impl Inventory {
         // If the transaction before the segment is later too, the time lies in what is not there.
         let is_within = batches.first().is_some_and(|first| self.is_known_by(first.after(), time));
         match batches.iter().flat_map(Batch::txns).find(|txn| txn.time > time) {
-            Some(first_later) if is_within => Ok(first_later.position.previous()),
+            Some(first_later) if is_within => {
+                self.check_stored_after(later.expect("it has a transaction"), first_later, time).await?;
+                Ok(first_later.position.previous())
+            }
             _ => self.require_log(Position(0), Position(u64::MAX)).and(Err(Error::TimeNotArchived(time))),
+        }
+    }
+
+    /// Fails if the place had `txn` before `time`, so that its commit time is from clocks that were ahead.
+    async fn check_stored_after(&self, segment: &Segment, txn: Txn<'_>, time: Timestamp) -> Result<()> {
+        match self.archive.place.stored_at(&segment.file()).await? {
+            Some(stored) if stored.after(Timestamp::TOLERANCE) < time => Err(Error::Refused(format!(
+                "position {} has the commit time {}, but was archived at {stored}. The members' clocks or the place's were wrong, \
+                 so find the point with `synod tail`, and give --position or --before",
+                txn.position, txn.time
+            ))),
+            _ => Ok(()),
         }
     }
 

@@ -15,7 +15,10 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
+use object_store::{
+    BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+};
+use synod_types::Timestamp;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Error, Result};
@@ -119,6 +122,15 @@ impl Place {
                 }
             }
         }
+    }
+
+    /// When a file was written, by the place's own clock. A copy has a later time, or none.
+    pub(crate) async fn stored_at(&self, file: &str) -> Result<Option<Timestamp>> {
+        let found = self.store.get(&Path::from(file)).await.map_err(|error| self.failure(error))?;
+        // Archive formats that keep no times give a day in 1970 or 1980.
+        const YEAR_2020: u64 = 1_577_836_800_000_000;
+        let micros = u64::try_from(found.meta.last_modified.timestamp_micros()).ok();
+        Ok(micros.filter(|&it| it > YEAR_2020).map(Timestamp))
     }
 
     /// Replaces a file with what `change` makes of it, unless that is `None`. If another process changes the file

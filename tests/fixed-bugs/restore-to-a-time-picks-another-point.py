@@ -5,7 +5,6 @@ accounts by mistake. Later, restore to the time that was noted.
 Expected: the balance is 70, or the time is refused (backups.md: "refused, and never rounded").
 Happens: the restore succeeds without the payment.
 With `control` no clock is wrong.
-It is played on request.
 """
 
 from wrongclocks import restore_to_a_time
