@@ -2760,3 +2760,5 @@ Each check was made by somebody who had not written the change.
 - **`Home`**, in `synod-cluster`, ends a run of CI in which a test hangs. *Check: it weakens no assertion,* but leaves other tests' clusters running. That it acts only in CI came after the check.
 - **The outside check** [lost many excuses](outside-excuses.md). D53 now counts all clients' commits, and D54 takes its epochs from the log nodes, since both had raised false alarms. A procedure's own 1644 no longer denies its note.
   `known.py` newly takes a session that outlives `recovering`, and on MariaDB a declined function's `unclear`. *Check: pending.* Only the one who merged it has read it, and not all of it.
+- **`a_sole_member_comes_back_unaided_from_half_a_change`**, which is expected to fail, drops a table with a space in its name, since [partitions no longer stop it](bugs/void-drop-has-dropped-a-table.md). Its former scene is a test that must pass.
+  The unit test of `half_drop` now demands that a table with partitions is noted. *Check: pending.*
