@@ -20,6 +20,18 @@ pub fn may_be_following(dir: &Path) -> bool {
     dir.join("mysql/synod_following.frm").try_exists().unwrap_or(true)
 }
 
+/// The statements that make such rows follow nobody, one a line. They may be repeated, and fail amid a transaction of the old server.
+pub(crate) fn ending_script() -> String {
+    format!(
+        "SET sql_mode = '', sql_safe_updates = 0, autocommit = 1;
+BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1146 DO 0; IF EXISTS (SELECT 1 FROM {TABLE} WHERE applied <> resume) THEN \
+SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'they hold only a part of a transaction of the old server, so restore another point'; END IF; END;
+DELETE FROM mysql.global_priv WHERE User = '{ACCOUNT}';
+DROP TABLE IF EXISTS {TABLE};
+"
+    )
+}
+
 /// The statements that make a copy of `backup` follow its server. They need no grant tables.
 pub(crate) struct Start(String);
 

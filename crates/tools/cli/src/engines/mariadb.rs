@@ -77,6 +77,7 @@ impl Driver for MariaDbDriver {
         let replay = move || {
             let batches = std::iter::from_fn(|| batches.blocking_recv());
             let reached = launch(&store, |launcher| launcher.replay(&voids, batches))?;
+            launch(&store, |launcher| launcher.end_following())?;
             Founding::begin(&store.rows(), store.config.founding_tip())?;
             Ok(reached)
         };
