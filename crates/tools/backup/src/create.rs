@@ -25,8 +25,10 @@ use crate::{Archive, Backup, Catalog, Error, Place, Result};
 /// A backup of 2 TB has 250,000 pieces, and a kill wastes a few of them.
 const PIECE_BYTES: u64 = 8 << 20;
 
-/// The command fails once nothing has been copied for this long, besides any wait for a member to come back.
+/// The command fails once nothing has been copied for this long after a failure, besides any wait for a member to come back.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+/// A checkpoint can take much longer than that to make. So many such attempts may fail without counting.
+const LONG_ATTEMPTS: u32 = 3;
 
 /// Starting over with another replica throws away what has been copied. So a member that has gone is waited for about
 /// as long as copying that took: at least long enough for a process to restart, and at most for a machine to reboot.
@@ -41,17 +43,21 @@ pub async fn create(remote: &Remote, place: Place, rate: u64, must_be_confirmed:
         remote,
         archive,
         rate,
-        advanced: Instant::now(),
+        failing_since: None,
         due: None,
         attempts: 0,
         generation: remote.credentials.generation(),
     };
-    let mut complaints = Complaints::default();
+    let (mut complaints, mut long_attempts) = (Complaints::default(), 0);
     let (backup, download) = loop {
-        match job.attempt().await {
-            Err(error) if error.is_transient() && job.advanced.elapsed() < GIVE_UP_AFTER => {
-                complaints.note(&error)
-            }
+        let began = Instant::now();
+        let outcome = job.attempt().await;
+        if job.failing_since.is_some() && began.elapsed() > GIVE_UP_AFTER && long_attempts < LONG_ATTEMPTS {
+            (job.failing_since, long_attempts) = (None, long_attempts + 1);
+        }
+        let failing_for = job.failing_since.get_or_insert_with(Instant::now).elapsed();
+        match outcome {
+            Err(error) if error.is_transient() && failing_for < GIVE_UP_AFTER => complaints.note(&error),
             done => break done?,
         }
         sleep(RETRY_AFTER).await;
@@ -72,8 +78,8 @@ struct Job<'a> {
     remote: &'a Remote,
     archive: Archive,
     rate: u64,
-    /// When it last got any further.
-    advanced: Instant,
+    /// When it first failed after it last got any further.
+    failing_since: Option<Instant>,
     /// The position that a new backup must reach.
     due: Option<Position>,
     /// How often it has asked for a new checkpoint. The replicas take turns, in case one cannot make any.
@@ -153,7 +159,7 @@ impl Job<'_> {
         tracing::warn!("starting over, since backup {} cannot be finished: {why}", backup.name());
         let forget = |it: &mut Catalog| it.backups.retain(|it| it.is_whole || it.name() != backup.name());
         let catalog = self.archive.update(forget).await?;
-        self.advanced = Instant::now();
+        self.failing_since = None;
         // The checkpoint is also gone if another command has finished this backup meanwhile.
         if catalog.whole_backups().all(|it| it.name() != backup.name()) {
             let mut files = self.archive.place.list(&backup.folder()).await?;
@@ -201,7 +207,7 @@ impl Job<'_> {
             catalog.backups.push(backup.clone());
         };
         self.archive.update(enter).await?;
-        self.advanced = Instant::now();
+        self.failing_since = None;
         Ok((backup, download))
     }
 
@@ -249,7 +255,7 @@ impl Job<'_> {
                 false => writes.try_join_next(),
             } {
                 meter.add(written.expect("a panic ends the process")?);
-                self.advanced = Instant::now();
+                self.failing_since = None;
             }
         }
         Ok(())
