@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -27,6 +27,14 @@ use crate::{Error, Result};
 const RETRY_FOR: Duration = Duration::from_secs(20);
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// How long a bucket may be silent. A download that goes on has no other limit.
+const SILENCE: Duration = Duration::from_secs(30);
+
+const NO_LIMIT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// The S3 client shows no progress of an upload. So that gets as long as it takes at so many bytes a second, besides [`SILENCE`].
+const SLOWEST_UPLOAD: u64 = 32 << 10;
 
 /// A bucket that has answered before is no wrong address, so a read waits this long for it. A restore may be hours into its work.
 const OUTAGE_LIMIT: Duration = Duration::from_secs(15 * 60);
@@ -50,6 +58,8 @@ const DRAFT_IS_STALE_AFTER: Duration = Duration::from_secs(3600);
 pub struct Place {
     name: String,
     store: Arc<dyn ObjectStore>,
+    /// The same, without a limit on silence, under which all of an upload would count.
+    uploads: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
     has_answered: Arc<AtomicBool>,
 }
@@ -68,16 +78,21 @@ impl Place {
     pub fn open(place: &str) -> Result<Self> {
         let name = Self::name_of(place);
         let failure = |why: &dyn fmt::Display| Error::Place { place: name.clone(), why: why.to_string() };
-        let (store, folder): (Arc<dyn ObjectStore>, _) = match name.split_once("://") {
-            Some(("s3", path)) => (s3(path).map_err(|error| failure(&error))?, None),
-            Some(_) => return Err(failure(&"give a folder or an s3:// URL")),
-            None if !fs::exists(&name).unwrap_or(true) => return Err(Error::NoArchive(name)),
-            None => {
-                let files = LocalFileSystem::new_with_prefix(&name).map_err(|error| failure(&error))?;
-                (Arc::new(files.with_fsync(true).with_automatic_cleanup(true)), Some(name.clone().into()))
-            }
-        };
-        Ok(Self { name, store, folder, has_answered: Arc::default() })
+        let (store, uploads, folder): (Arc<dyn ObjectStore>, Arc<dyn ObjectStore>, _) =
+            match name.split_once("://") {
+                Some(("s3", path)) => {
+                    let open = |silence| s3(path, silence).map_err(|error| failure(&error));
+                    (open(SILENCE)?, open(NO_LIMIT)?, None)
+                }
+                Some(_) => return Err(failure(&"give a folder or an s3:// URL")),
+                None if !fs::exists(&name).unwrap_or(true) => return Err(Error::NoArchive(name)),
+                None => {
+                    let files = LocalFileSystem::new_with_prefix(&name).map_err(|error| failure(&error))?;
+                    let files = Arc::new(files.with_fsync(true).with_automatic_cleanup(true));
+                    (files.clone(), files, Some(name.clone().into()))
+                }
+            };
+        Ok(Self { name, store, uploads, folder, has_answered: Arc::default() })
     }
 
     /// Like [`open`](Self::open), but makes the folder if there is none.
@@ -99,7 +114,13 @@ impl Place {
     }
 
     pub(crate) async fn put(&self, file: &str, bytes: Bytes) -> Result<()> {
-        self.store.put(&Path::from(file), bytes.into()).await.map(drop).map_err(|error| self.failure(error))
+        let limit = match self.folder {
+            Some(_) => NO_LIMIT,
+            None => SILENCE + Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD),
+        };
+        let put = tokio::time::timeout(limit, self.uploads.put(&Path::from(file), bytes.into())).await;
+        let put = put.map_err(|_| self.failure(format!("it has not taken `{file}` in {limit:?}")))?;
+        put.map(drop).map_err(|error| self.failure(error))
     }
 
     pub(crate) async fn get(&self, file: &str) -> Result<Option<Bytes>> {
@@ -258,7 +279,7 @@ impl Place {
     }
 }
 
-fn s3(path: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
+fn s3(path: &str, silence: Duration) -> object_store::Result<Arc<dyn ObjectStore>> {
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly everywhere")]
     let provider = rustls::crypto::ring::default_provider();
     // This fails only if it has been done before.
@@ -268,5 +289,9 @@ fn s3(path: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
     let retry = RetryConfig { retry_timeout: RETRY_FOR, max_retries: usize::MAX, backoff };
     // Plain HTTP is used only if the operator has named an endpoint that way.
     let client = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
+    let limits = [(ClientConfigKey::Timeout, NO_LIMIT), (ClientConfigKey::ReadTimeout, silence)];
+    let client = limits.into_iter().fold(client, |client, (key, limit)| {
+        client.with_config(AmazonS3ConfigKey::Client(key), format!("{}s", limit.as_secs()))
+    });
     Ok(Arc::new(PrefixStore::new(client.build()?, prefix)))
 }
