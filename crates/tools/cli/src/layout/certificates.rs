@@ -12,6 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use synod_config::TlsFiles;
+use synod_config::{AdminConfig, Config, ConfigFile, RouterConfig};
 use synod_net::{
     Authority, Certificate, CertificateInfo, CertificateOptions, Identity, generation, revocation_list,
 };
@@ -34,6 +35,19 @@ impl Folder {
         let members = (1..=MemberId::MAX).map(MemberId::new).map(Identity::Member);
         let all = members.chain([Identity::Router, Identity::Binlog, Identity::Admin]);
         all.filter(|&holder| self.files_of(holder).key.exists())
+    }
+
+    /// The cluster that a holder's configuration names, if that can be read.
+    pub fn cluster_of(&self, holder: Identity) -> Option<ClusterId> {
+        match holder {
+            Identity::Member(member) => {
+                Config::load_as_written(self.member_file(member)).map(|it| it.cluster)
+            }
+            Identity::Admin => AdminConfig::load_as_written(self.admin_file()).map(|it| it.cluster),
+            Identity::Router => RouterConfig::load_as_written(self.router_file()).map(|it| it.cluster),
+            Identity::Binlog => RouterConfig::load_as_written(self.binlog_file()).map(|it| it.cluster),
+        }
+        .ok()
     }
 
     /// The folder with a holder's certificate, its key, and the authorities that it trusts.

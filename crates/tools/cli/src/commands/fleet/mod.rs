@@ -8,6 +8,7 @@ mod primaries;
 mod spread;
 mod status;
 
+use std::fs::DirEntry;
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
@@ -235,10 +236,19 @@ fn export(fleet: &Path, host: Option<&Host>, routers: bool, to: &Path) -> Result
         wanted.extend(clusters(fleet)?.into_iter().map(|folder| (folder, Identity::Router)));
     }
     let copy_of = |folder: &Folder| to.join(folder.path().file_name().expect("it was found in a folder"));
-    for there in folders(to, |_| true).unwrap_or_default() {
+    let mut unseen = vec![Folder::new(to)];
+    while let Some(there) = unseen.pop() {
+        let entries = std::fs::read_dir(there.path()).into_iter().flatten().flatten();
+        // A link is followed only where a cluster's folder would lie, so that no circle of them matters.
+        let is_folder = |it: &DirEntry| there.path() == to || it.file_type().is_ok_and(|it| it.is_dir());
+        unseen.extend(entries.filter(is_folder).map(|it| Folder::new(it.path())));
         for holder in there.key_holders() {
+            let is_of = |folder: &Folder| {
+                copy_of(folder) == there.path()
+                    && there.cluster_of(holder).is_none_or(|it| folder.cluster_of(holder) == Some(it))
+            };
             ensure!(
-                wanted.iter().any(|(folder, it)| *it == holder && copy_of(folder) == there.path()),
+                wanted.iter().any(|(folder, it)| *it == holder && is_of(folder)),
                 "{there} has the key of {holder}, which is not in this share: export to a folder of its own, \
                  and give --host and --routers together for a machine that has both"
             );

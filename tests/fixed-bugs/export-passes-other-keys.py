@@ -6,7 +6,6 @@
   Seen: it succeeds, and writes over that member's key and configuration.
 
 Expected: a refusal. With `control` the folder is new.
-It is played on request.
 
 More cases: fleets
 """
