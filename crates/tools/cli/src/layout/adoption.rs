@@ -1,12 +1,14 @@
 //! Founding a cluster with rows: those of an existing database, or those that a restore has made.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use synod_config::Config;
-use synod_types::{Epoch, Position, Tip};
+use synod_types::{Epoch, MemberId, Position, Tip};
 
 use super::certificates::write_secret;
 use super::{Folder, Scratch};
@@ -65,6 +67,34 @@ impl Folder {
         let scratch = self.scratch()?;
         template.founded_at = Some(Position(1));
         Ok(Some(FoundingRows { dir: scratch.path().join("rows"), scratch }))
+    }
+
+    /// Copies a founder's rows to `to`, if it has never run here. They lie beside its store, so that a later export that is
+    /// copied over a running member changes none of its rows.
+    pub fn export_founding_rows(&self, member: MemberId, to: &Folder) -> Result<()> {
+        let (rows, copy) = (synod_runtime::engine_folder(&self.member(member)?), to.founding_rows(member));
+        if !rows.is_dir() || self.has_log(member) || to.has_log(member) || copy.exists() {
+            return Ok(());
+        }
+        let draft = copy.with_extension("draft");
+        let _ = fs::remove_dir_all(&draft);
+        synod_runtime::copy_tree(&rows, &draft)
+            .and_then(|()| fs::set_permissions(&draft, Permissions::from_mode(0o700)))
+            .and_then(|()| fs::rename(&draft, &copy))
+            .with_context(|| format!("cannot write {}", copy.display()))
+    }
+
+    /// Moves such rows into the store of a member that is about to be created.
+    pub fn take_founding_rows(&self, member: MemberId) -> Result<()> {
+        let (config, rows) = (self.member(member)?, self.founding_rows(member));
+        if !rows.exists() || self.has_log(member) || synod_runtime::engine_folder(&config).exists() {
+            return Ok(());
+        }
+        synod_runtime::give_rows(&rows, &[config]).context("cannot give the member its rows")
+    }
+
+    fn founding_rows(&self, member: MemberId) -> PathBuf {
+        self.member_folder(member).join("founding-rows")
     }
 
     /// Puts the rows in every member's store.

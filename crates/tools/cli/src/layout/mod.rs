@@ -128,6 +128,12 @@ impl Folder {
         Ok(Config::load(self.member_file(member))?)
     }
 
+    /// Whether a member has been created or has run here.
+    pub fn has_log(&self, member: MemberId) -> bool {
+        let files = self.member(member).ok().and_then(|config| std::fs::read_dir(config.log.dir).ok());
+        files.is_some_and(|mut files| files.next().is_some())
+    }
+
     /// The cluster's engine, as the first member whose configuration can be read has it.
     pub fn engine(&self) -> Result<EngineKind> {
         let mut configs = self.members().into_iter().filter_map(|member| self.member(member).ok());

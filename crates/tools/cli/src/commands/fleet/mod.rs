@@ -255,7 +255,11 @@ fn export(fleet: &Path, host: Option<&Host>, routers: bool, to: &Path) -> Result
         }
     }
     for (folder, holder) in &wanted {
-        folder.export(*holder, &Folder::new(copy_of(folder)))?;
+        let copy = Folder::new(copy_of(folder));
+        folder.export(*holder, &copy)?;
+        if let Identity::Member(member) = *holder {
+            folder.export_founding_rows(member, &copy)?;
+        }
     }
     say!("Wrote the files of {} members and routers to {}.", wanted.len(), to.display());
     Ok(())
@@ -269,15 +273,27 @@ async fn up_on_host(fleet: &Path, host: &Host, create: bool) -> Result<()> {
          copy here only what `synod fleet export --host {host}` writes",
         fleet.display()
     );
+    // Once it has succeeded, `--create` must fail. A command line that kept it would found a lost disk anew.
+    let unfinished = fleet.join(format!("creating-{host}"));
+    let is_new =
+        |folder: &Folder| members_on(folder, host).is_ok_and(|all| !all.iter().any(|&it| folder.has_log(it)));
+    if create && folders.iter().all(is_new) {
+        std::fs::write(&unfinished, "").with_context(|| format!("cannot write {}", unfinished.display()))?;
+    }
+    let is_retry = unfinished.exists();
     let start = async |folder: &Folder| {
         let members = members_on(folder, host)?;
-        if create {
-            members.iter().try_for_each(|&member| folder.found(&std::env::current_exe()?, member))?;
+        for &member in members.iter().filter(|&&it| create && !(is_retry && folder.has_log(it))) {
+            folder.take_founding_rows(member)?;
+            folder.found(&std::env::current_exe()?, member)?;
         }
         let binlog = folder.front_ends().filter(|process| *process == Process::Binlog);
-        folder.start(&members.into_iter().flat_map(Process::of).chain(binlog).collect::<Vec<_>>()).await
+        let own = members.into_iter().flat_map(|member| folder.processes_of(member));
+        folder.start(&own.chain(binlog).collect::<Vec<_>>()).await
     };
-    each(&format!("have their member on {host} running"), folders, start).await
+    each(&format!("have their member on {host} running"), folders, start).await?;
+    let _ = std::fs::remove_file(unfinished);
+    Ok(())
 }
 
 fn init(shape: &Shape, machines: &[Machine]) -> Result<()> {

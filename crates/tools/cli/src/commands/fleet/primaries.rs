@@ -184,8 +184,9 @@ impl Cluster {
 
     /// The fit members on open machines that are wanted most. Any other would hand the lease on to one of them.
     fn eligible(&self, is_open: impl Fn(&Host) -> bool) -> Vec<Seat> {
-        let is_fit =
-            |it: &&MemberReport| it.is_healthy() && it.sick.is_none() && is_open(&self.hosts[&it.id]);
+        let is_fit = |it: &&MemberReport| {
+            it.kind.is_full() && it.is_healthy() && it.sick.is_none() && is_open(&self.hosts[&it.id])
+        };
         let fit = self.report.members.iter().filter(is_fit);
         let most = fit.clone().map(|it| it.candidacy.in_effect()).fold(Preference::Normal, Ord::max);
         fit.filter(|it| it.candidacy.in_effect() == most)
