@@ -1,5 +1,6 @@
 //! Starting and stopping a folder's processes on this machine.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{Read, Seek, SeekFrom};
 use std::net::SocketAddr;
@@ -74,8 +75,8 @@ impl Folder {
         Ok(())
     }
 
-    /// Starts in the background those that are not running, and returns them once they listen. If one of them fails, the
-    /// others are stopped again.
+    /// Starts in the background those that are not running, and returns them once they listen. If one of them fails, so does
+    /// this. The others are then stopped again, unless only a minority of the members has failed.
     pub async fn start(&self, processes: &[Process]) -> Result<Vec<Process>> {
         let deadline = Instant::now() + TIMEOUT;
         let mut children = Vec::new();
@@ -88,12 +89,21 @@ impl Folder {
             }
         }
         let started = Vec::from_iter(children.iter().map(|(process, _)| *process));
+        let mut failed = BTreeMap::new();
         for &process in &started {
-            loop {
+            while children.iter().any(|(it, _)| *it == process) {
                 // Another program may hold the port, so this counts only if the process has not failed since.
                 let is_listening =
                     self.pid(process).is_some() && TcpStream::connect(self.address(process)?).await.is_ok();
-                if let Some(failure) = self.find_failure(&mut children)? {
+                if let Some((ended, failure)) = self.take_failure(&mut children)? {
+                    if let Process::Log(member) | Process::Store(member) = ended {
+                        failed.entry(member).or_insert_with(|| failure.clone());
+                        if 2 * failed.len()
+                            < processes.iter().filter(|it| matches!(it, Process::Log(_))).count()
+                        {
+                            continue;
+                        }
+                    }
                     // One that has only just begun may have no pid file yet, or miss a SIGTERM.
                     for (_, child) in &mut children {
                         child.kill()?;
@@ -113,6 +123,11 @@ impl Folder {
                 sleep(POLL).await;
             }
         }
+        ensure!(
+            failed.is_empty(),
+            "{}\nThe other members are running.",
+            Vec::from_iter(failed.into_values()).join("\n")
+        );
         Ok(started)
     }
 
@@ -143,12 +158,16 @@ impl Folder {
         command.spawn().with_context(|| format!("cannot start {process}"))
     }
 
-    /// Says why one of them has ended, if any has.
-    fn find_failure(&self, children: &mut [(Process, Child)]) -> Result<Option<String>> {
-        for (process, child) in children {
-            if child.try_wait()?.is_some() {
-                let (output, words) = (self.output_file(*process), self.last_words(*process));
-                return Ok(Some(format!("{process} stopped at once; {} ends:\n{words}", output.display())));
+    /// Takes out one of them that has ended, if any has, and says why it has.
+    fn take_failure(&self, children: &mut Vec<(Process, Child)>) -> Result<Option<(Process, String)>> {
+        for at in 0..children.len() {
+            if children[at].1.try_wait()?.is_some() {
+                let (process, _) = children.remove(at);
+                let (output, words) = (self.output_file(process), self.last_words(process));
+                return Ok(Some((
+                    process,
+                    format!("{process} stopped at once; {} ends:\n{words}", output.display()),
+                )));
             }
         }
         Ok(None)
