@@ -122,6 +122,8 @@ async fn keep_track_of_members(remote: &Remote) -> Infallible {
 }
 
 async fn source(remote: &Remote, member: Option<MemberId>) -> Result<(Client, Status)> {
+    // A tail outlives its certificate. If the files are being replaced just now, the next try reads them.
+    let _ = remote.credentials.reload();
     let Some(member) = member else {
         return remote
             .poll(ANSWER_WITHIN)

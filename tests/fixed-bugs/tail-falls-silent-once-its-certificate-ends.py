@@ -8,7 +8,6 @@ Steps: start the tail, and run `synod cert renew` in its folder. Then the old ce
 Expected: the tail prints the next payment, as the archiver beside it stores it, or it fails.
 Seen: it stays alive, and prints neither the payment nor an error.
 With `control` the old certificate stays valid, under the same authority.
-It is played on request.
 
 More cases: authority, expired
 """
