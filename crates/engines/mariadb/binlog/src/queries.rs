@@ -239,10 +239,12 @@ impl Answer {
                     true => "CONCAT(LEFT(variable_name, 1), LOWER(SUBSTR(variable_name, 2)))",
                     false => "LOWER(variable_name)",
                 };
+                // A replica that finds this variable, even switched off, expects a header before each event.
+                let shown = "variable_name <> 'rpl_semi_sync_master_enabled'";
                 format!(
                     "SELECT * FROM (SELECT {name} AS Variable_name, \
                      CASE variable_name {cases} ELSE COALESCE(variable_value, '') END AS Value \
-                     FROM information_schema.{table}) AS variables "
+                     FROM information_schema.{table} WHERE {shown}) AS variables "
                 )
             }
             Self::Variable { name, alias: None } => format!("({})", value(name)),

@@ -5,7 +5,6 @@ Both servers of an ordinary MariaDB pair often have that setting, so the way bac
 Expected: it replicates asynchronously, as it does from a stock source without semi-synchronous replication.
 Seen: "Fatal error: Failed to run 'after_read_event' hook".
 With `control` the setting is off. With `stock` its source is a stock server.
-It is played on request.
 """
 
 import sys
