@@ -8,6 +8,7 @@ mod primaries;
 mod spread;
 mod status;
 
+use std::fs::DirEntry;
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
@@ -235,17 +236,30 @@ fn export(fleet: &Path, host: Option<&Host>, routers: bool, to: &Path) -> Result
         wanted.extend(clusters(fleet)?.into_iter().map(|folder| (folder, Identity::Router)));
     }
     let copy_of = |folder: &Folder| to.join(folder.path().file_name().expect("it was found in a folder"));
-    for there in folders(to, |_| true).unwrap_or_default() {
+    let mut unseen = vec![Folder::new(to)];
+    while let Some(there) = unseen.pop() {
+        let entries = std::fs::read_dir(there.path()).into_iter().flatten().flatten();
+        // A link is followed only where a cluster's folder would lie, so that no circle of them matters.
+        let is_folder = |it: &DirEntry| there.path() == to || it.file_type().is_ok_and(|it| it.is_dir());
+        unseen.extend(entries.filter(is_folder).map(|it| Folder::new(it.path())));
         for holder in there.key_holders() {
+            let is_of = |folder: &Folder| {
+                copy_of(folder) == there.path()
+                    && there.cluster_of(holder).is_none_or(|it| folder.cluster_of(holder) == Some(it))
+            };
             ensure!(
-                wanted.iter().any(|(folder, it)| *it == holder && copy_of(folder) == there.path()),
+                wanted.iter().any(|(folder, it)| *it == holder && is_of(folder)),
                 "{there} has the key of {holder}, which is not in this share: export to a folder of its own, \
                  and give --host and --routers together for a machine that has both"
             );
         }
     }
     for (folder, holder) in &wanted {
-        folder.export(*holder, &Folder::new(copy_of(folder)))?;
+        let copy = Folder::new(copy_of(folder));
+        folder.export(*holder, &copy)?;
+        if let Identity::Member(member) = *holder {
+            folder.export_founding_rows(member, &copy)?;
+        }
     }
     say!("Wrote the files of {} members and routers to {}.", wanted.len(), to.display());
     Ok(())
@@ -259,15 +273,27 @@ async fn up_on_host(fleet: &Path, host: &Host, create: bool) -> Result<()> {
          copy here only what `synod fleet export --host {host}` writes",
         fleet.display()
     );
+    // Once it has succeeded, `--create` must fail. A command line that kept it would found a lost disk anew.
+    let unfinished = fleet.join(format!("creating-{host}"));
+    let is_new =
+        |folder: &Folder| members_on(folder, host).is_ok_and(|all| !all.iter().any(|&it| folder.has_log(it)));
+    if create && folders.iter().all(is_new) {
+        std::fs::write(&unfinished, "").with_context(|| format!("cannot write {}", unfinished.display()))?;
+    }
+    let is_retry = unfinished.exists();
     let start = async |folder: &Folder| {
         let members = members_on(folder, host)?;
-        if create {
-            members.iter().try_for_each(|&member| folder.found(&std::env::current_exe()?, member))?;
+        for &member in members.iter().filter(|&&it| create && !(is_retry && folder.has_log(it))) {
+            folder.take_founding_rows(member)?;
+            folder.found(&std::env::current_exe()?, member)?;
         }
         let binlog = folder.front_ends().filter(|process| *process == Process::Binlog);
-        folder.start(&members.into_iter().flat_map(Process::of).chain(binlog).collect::<Vec<_>>()).await
+        let own = members.into_iter().flat_map(|member| folder.processes_of(member));
+        folder.start(&own.chain(binlog).collect::<Vec<_>>()).await
     };
-    each(&format!("have their member on {host} running"), folders, start).await
+    each(&format!("have their member on {host} running"), folders, start).await?;
+    let _ = std::fs::remove_file(unfinished);
+    Ok(())
 }
 
 fn init(shape: &Shape, machines: &[Machine]) -> Result<()> {
