@@ -57,7 +57,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     planner_hook standard_planner PlanInvalItem lappend check_functions_in_node (query|expression)_tree_walker(_impl)? \
     debug_query_string disable_timeout QueryCancelPending \
     ActiveSnapshotSet func_volatile RangeVarGetRelidExtended RVROption find_all_inheritors get_rel_relkind \
-    CopyStmt NoLock RowExclusiveLock RELKIND_FOREIGN_TABLE RELKIND_PARTITIONED_TABLE \
+    DiscardStmt CopyStmt NoLock RowExclusiveLock RELKIND_FOREIGN_TABLE RELKIND_PARTITIONED_TABLE \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes \
     ParseAbortRecord XLOG_XACT_ABORT XLOG_XACT_ABORT_PREPARED DEFAULTTABLESPACE_OID";
 

@@ -12,6 +12,7 @@
 
 #![deny(unsafe_code)]
 
+mod aliases;
 mod bell;
 mod call;
 mod inheritance;
@@ -48,4 +49,4 @@ pub use turns::Turns;
 pub const STORE_ROLE: &str = "synod_store";
 
 /// Raise this with any change to [`Memory`], [`Call`] or [`Inheritance`].
-pub const PROTOCOL: u32 = 6;
+pub const PROTOCOL: u32 = 7;

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use synod_types::Epoch;
 
+use crate::aliases::Aliases;
 use crate::lsn::SharedLsn;
 use crate::{Bell, Fencing, Lsn, LsnBells, RecentCommits, Slot, SlotSet, Turns};
 
@@ -76,6 +77,7 @@ pub struct Memory {
     pub turns: Turns,
     /// Where the latest commits are in the WAL.
     pub recent_commits: RecentCommits,
+    pub(crate) aliases: Aliases,
     slots_used: AtomicU32,
     slots: [Slot; SLOTS],
 }
@@ -236,8 +238,9 @@ impl Memory {
         if number > self.last_number() {
             return Fencing::Open;
         }
-        let mut results = self.slots().iter().filter_map(|slot| slot.fence(number, asker));
-        let result = results.next();
+        let fence = |number| self.slots().iter().find_map(|slot| slot.fence(number, asker));
+        // A number has its alias before it leaves its slot.
+        let result = fence(number).or_else(|| fence(self.aliases.get(number)?));
         if result == Some(Fencing::Closed) {
             self.has_fenced.store(1, SeqCst);
             self.tap_bell.ring(Bell::ALL);

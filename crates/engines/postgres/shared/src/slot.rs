@@ -28,7 +28,7 @@ const DRAWING: u64 = 0;
 const HELD: u64 = 1;
 const COMMITTING: u64 = 2;
 const FENCED: u64 = 3;
-/// The earliest former ID gives way if a session has more.
+/// If a session has more former IDs, the rest share one number: see [`Aliases`](crate::aliases::Aliases).
 const FORMERS: usize = 8;
 /// For so long after the first lookup of a former ID, work under a new one may go on. It may be that of a pool's next user.
 const SPARED_SECONDS: u32 = 10;
@@ -37,7 +37,8 @@ const SPARED_SECONDS: u32 = 10;
 #[repr(C, align(64))]
 pub struct Slot {
     claim: AtomicU64,
-    formers: [AtomicU64; FORMERS],
+    /// The last is for the shared number.
+    formers: [AtomicU64; FORMERS + 1],
     /// When that sparing ends, by the store's clock, or 0 if it has not begun.
     spared_until: AtomicU32,
     /// The role that has logged in, by its OID.
@@ -114,12 +115,15 @@ impl Slot {
     }
 
     /// The commit that was begun is a sequel. So `number` becomes a former ID, which is committing.
-    pub fn make_former(&self, number: u64) {
+    pub fn make_former(&self, number: u64, memory: &Memory) {
         self.spared_until.store(0, SeqCst);
-        // A fenced one must stay, and if all are, the session commits nothing anyway.
-        let open = self.formers.iter().filter(|former| former.load(SeqCst) & 3 != FENCED);
-        if let Some(earliest) = open.min_by_key(|former| former.load(SeqCst)) {
-            change(earliest, |claim| (claim & 3 != FENCED).then_some(number << 2 | COMMITTING));
+        let [own @ .., shared] = &self.formers;
+        if !own.iter().any(|it| change(it, |claim| (claim == FREE).then_some(number << 2 | COMMITTING))) {
+            change(shared, |claim| match claim {
+                FREE => Some(memory.draw_number() << 2 | COMMITTING),
+                _ => (claim & 3 == HELD).then_some(claim & !3 | COMMITTING),
+            });
+            memory.aliases.insert(number, shared.load(SeqCst) >> 2);
         }
         self.claim.store(FREE, SeqCst);
     }
@@ -146,7 +150,10 @@ impl Slot {
     }
 
     /// Gives up `number`, if it is a former ID that could be fenced.
-    pub fn release_former(&self, number: u64) {
+    pub fn release_former(&self, number: u64, memory: &Memory) {
+        if memory.aliases.get(number).is_some_and(|it| self.formers[FORMERS].load(SeqCst) == it << 2 | HELD) {
+            memory.aliases.remove(number);
+        }
         for former in &self.formers {
             change(former, |claim| (claim == number << 2 | HELD).then_some(FREE));
         }
@@ -249,7 +256,7 @@ mod tests {
         let replace = |stay| {
             let number = slot.draw(&memory).unwrap();
             assert!(slot.begin_commit(number));
-            slot.make_former(number);
+            slot.make_former(number, &memory);
             assert_eq!(memory.fence(number, None), Fencing::Open, "its sequel is not chosen");
             slot.settle_formers(stay);
             number
@@ -260,6 +267,29 @@ mod tests {
         assert_eq!(memory.fence(first, Some(10)), Fencing::Closed);
         slot.settle_formers(false);
         assert_eq!((slot.commit_under_formers(), slot.draw(&memory)), (false, None));
+    }
+
+    #[test]
+    fn each_of_many_former_ids_stops_its_session_and_no_other_id_does() {
+        let (memory, _) = Mapping::create().unwrap();
+        let slot = memory.take_slot(0);
+        for asked in 0..3 * FORMERS {
+            slot.occupy(1, 10);
+            let numbers = [(); 3 * FORMERS].map(|()| {
+                let number = slot.draw(&memory).unwrap();
+                assert!(slot.begin_commit(number));
+                slot.make_former(number, &memory);
+                assert_eq!(memory.fence(number, None), Fencing::Open, "its sequel is not chosen");
+                slot.settle_formers(true);
+                (number, memory.draw_number())
+            });
+            let ((own, others), (released, _)) = (numbers[asked], numbers[(asked + 1) % numbers.len()]);
+            slot.release_former(released, &memory);
+            for number in [others, released] {
+                assert_eq!((memory.fence(number, None), slot.is_fenced()), (Fencing::Closed, false));
+            }
+            assert_eq!((memory.fence(own, None), slot.is_fenced()), (Fencing::Closed, true));
+        }
     }
 
     #[test]

@@ -95,7 +95,10 @@ pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
                 _ => {}
             },
             pg::T_DropdbStmt => acts_early(),
-            pg::T_DiscardStmt if is_clients_own => work::note(Deed::Ends),
+            pg::T_DiscardStmt if is_clients_own => match (*node.cast::<pg::DiscardStmt>()).target {
+                pg::DISCARD_ALL => work::note(Deed::Ends),
+                _ => work::note(Deed::Discards),
+            },
             // Some pools pass a session on with this, and no `DISCARD`.
             pg::T_VariableSetStmt
                 if is_clients_own && (*node.cast::<pg::VariableSetStmt>()).kind == pg::VAR_RESET_ALL =>

@@ -20,7 +20,7 @@ thread_local! {
 
 /// The session is writing the sequel of `id`.
 pub fn add(id: TxnId) {
-    own_slot().make_former(id.number);
+    own_slot().make_former(id.number, store::memory());
     HAS_ANY.set(true);
 }
 
@@ -36,6 +36,11 @@ pub fn before_effect() -> Result<(), Refusal> {
 /// The open transaction is the last of their attempt.
 pub fn end_attempt() {
     ARE_ENDING.set(true);
+}
+
+/// The client's own statement ends it. A block that has failed has had its end already.
+pub fn end_attempt_by_request() {
+    if server::is_in_transaction() { end_attempt() } else { settle(false) }
 }
 
 pub fn after_transaction() {
@@ -56,6 +61,6 @@ pub fn settle(stay: bool) {
 /// The session looks `id` up, which would close it if it still had that.
 pub fn before_lookup(id: TxnId) {
     if store::memory().epoch() == Some(id.epoch) {
-        own_slot().release_former(id.number);
+        own_slot().release_former(id.number, store::memory());
     }
 }

@@ -166,12 +166,6 @@ fn forget_work() {
 /// The client's own statement ends a transaction, or passes the session on.
 pub fn let_go() {
     IS_LET_GO.set(true);
-    // A block that has failed has had its end already.
-    if server::is_in_transaction() {
-        former_ids::end_attempt()
-    } else {
-        former_ids::settle(false)
-    }
     forget_work();
 }
 

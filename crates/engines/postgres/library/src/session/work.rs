@@ -18,6 +18,7 @@ thread_local! {
     static HAS_EARLY_EFFECT: Cell<bool> = const { Cell::new(false) };
     /// Whether it is no mere step before a payment.
     static IS_LAST_OF_ATTEMPT: Cell<bool> = const { Cell::new(false) };
+    static IS_RESET: Cell<bool> = const { Cell::new(false) };
     static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) };
     static HAS_SPECULATED: Cell<bool> = const { Cell::new(false) };
     /// How many rows it had changed after a `DISCARD`, if all of them until then were that statement's.
@@ -29,8 +30,10 @@ thread_local! {
 pub enum Deed {
     /// It is more than a read, though it may change no row.
     Writes,
-    /// It is the client's own `COMMIT`, `ROLLBACK`, `PREPARE TRANSACTION` or `DISCARD`.
+    /// It is the client's own `COMMIT`, `ROLLBACK`, `PREPARE TRANSACTION` or `DISCARD ALL`.
     Ends,
+    /// It is the client's own `DISCARD` of less. Without `RESET ALL` before it, that may be a step before a payment.
+    Discards,
     /// It has an effect on something other than this server's rows, as a notification has.
     OtherEffect,
     /// The server may not count the rows that it changes.
@@ -45,7 +48,10 @@ pub fn note(deed: Deed) {
             id::note_work();
             &SPENDS_ID
         }
-        Deed::Ends => {
+        Deed::Ends | Deed::Discards => {
+            if matches!(deed, Deed::Ends) || IS_RESET.get() {
+                former_ids::end_attempt_by_request();
+            }
             id::let_go();
             batch::end();
             &SPENDS_ID
@@ -60,6 +66,7 @@ pub fn note(deed: Deed) {
 
 /// The client resets its session, which spends any ID that it holds.
 pub fn note_reset() {
+    IS_RESET.set(true);
     SPENDS_ID.set(SPENDS_ID.get() || id::is_held());
 }
 
@@ -136,7 +143,7 @@ pub fn name(commits: bool) -> Result<(), Refusal> {
     let is_whole = commits && !effects::is_between_steps() && !batch::is_likely();
     let is_scratch = effects::may_be_only_scratch();
     // Anything else may be only a check before the payment, or a part of it.
-    if !is_scratch && !batch::is_likely() && (changed > 0 || !CALLS_WRITER.get()) {
+    if changed > doubtful && !is_scratch && !batch::is_likely() {
         IS_LAST_OF_ATTEMPT.set(true);
     }
     if id::is_held() { id::name_commit(changed > doubtful && is_whole && !is_scratch) } else { Ok(()) }
@@ -150,7 +157,7 @@ pub fn end(has_failed: bool) -> bool {
     if CALLS_WRITER.take() {
         id::cast_doubt();
     }
-    for flag in [&HAS_OTHER_EFFECT, &HAS_EARLY_EFFECT, &IS_UNCOUNTED, &HAS_SPECULATED] {
+    for flag in [&HAS_OTHER_EFFECT, &HAS_EARLY_EFFECT, &IS_RESET, &IS_UNCOUNTED, &HAS_SPECULATED] {
         flag.set(false);
     }
     DISCARDED.set(0);

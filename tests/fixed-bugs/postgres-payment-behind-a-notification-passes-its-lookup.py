@@ -5,7 +5,6 @@ Other steps that commit no lasting row do the same, and so does asking again aft
 
 Expected: the lookup aborts the payment, since there was no "commit of lasting rows, `COMMIT` or `ROLLBACK`".
 In the control a function sends the notification.
-It is played on request.
 """
 
 from lib import CONTROL, verdict
