@@ -44,7 +44,7 @@ unsafe extern "C" fn on_access(
             work::note_function(function.may_write);
             if function.is_dblink {
                 // The other server commits by itself.
-                server::or_raise(work::before_early_effect());
+                server::or_raise(work::before_dblink());
             }
         }
     }
@@ -73,6 +73,7 @@ pub(super) unsafe fn users_function(oid: pg::Oid) -> Option<Function> {
 /// A statement other than a query or a change of rows is about to run. Can raise an error.
 pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
     note_if_uncounted();
+    server::or_raise(work::before_statement());
     // SAFETY: the node's tag says which structure it is.
     unsafe {
         let acts_early = || {
@@ -139,6 +140,7 @@ unsafe fn may_write_abroad(copy: &pg::CopyStmt) -> bool {
 /// The executor is about to set `query` up.
 pub(super) unsafe fn before_query(query: &pg::QueryDesc, flags: c_int) {
     note_if_uncounted();
+    server::or_raise(work::before_statement());
     // SAFETY: the plan is alive, and a node's tag says which structure it is. A subplan that is not used is a null pointer.
     unsafe {
         let plan = &*query.plannedstmt;

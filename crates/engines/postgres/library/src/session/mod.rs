@@ -107,6 +107,8 @@ pub fn note_message(kind: u8, body: &[u8]) {
 /// The server is ready for the client's next request.
 pub fn end_request() {
     id::end_request();
+    // Nothing takes effect while the client is silent, so a lookup may abort what is open.
+    former_ids::settle(true);
     late_errors::end_request();
 }
 

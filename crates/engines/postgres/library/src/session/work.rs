@@ -18,6 +18,7 @@ thread_local! {
     static HAS_EARLY_EFFECT: Cell<bool> = const { Cell::new(false) };
     /// Whether it is no mere step before a payment.
     static IS_LAST_OF_ATTEMPT: Cell<bool> = const { Cell::new(false) };
+    static USES_DBLINK: Cell<bool> = const { Cell::new(false) };
     static IS_RESET: Cell<bool> = const { Cell::new(false) };
     static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) };
     static HAS_SPECULATED: Cell<bool> = const { Cell::new(false) };
@@ -98,13 +99,25 @@ pub fn discard(run: impl FnOnce()) {
 }
 
 /// The transaction will take effect before its commit record is written, so any ID is made `unclear` first.
+/// A lookup then waits until the transaction or the request has ended.
 pub fn before_early_effect() -> Result<(), Refusal> {
     HAS_EARLY_EFFECT.set(true);
     id::make_unclear()?;
-    if server::is_in_block() { Ok(()) } else { before_own_commit() }
+    former_ids::before_effect()
 }
 
-/// The client's `COMMIT` begins, or a statement that needs none. Another server may commit before this one is asked.
+/// A function of `dblink` will be called.
+pub fn before_dblink() -> Result<(), Refusal> {
+    USES_DBLINK.set(true);
+    before_early_effect()
+}
+
+/// A statement begins. It may call `dblink` by an expression that an earlier one has set up.
+pub fn before_statement() -> Result<(), Refusal> {
+    if USES_DBLINK.get() { former_ids::before_effect() } else { Ok(()) }
+}
+
+/// The client's `COMMIT` begins. Another server may commit before this one is asked.
 pub fn before_own_commit() -> Result<(), Refusal> {
     if HAS_EARLY_EFFECT.get() { former_ids::before_effect() } else { Ok(()) }
 }
@@ -157,7 +170,9 @@ pub fn end(has_failed: bool) -> bool {
     if CALLS_WRITER.take() {
         id::cast_doubt();
     }
-    for flag in [&HAS_OTHER_EFFECT, &HAS_EARLY_EFFECT, &IS_RESET, &IS_UNCOUNTED, &HAS_SPECULATED] {
+    for flag in
+        [&HAS_OTHER_EFFECT, &HAS_EARLY_EFFECT, &USES_DBLINK, &IS_RESET, &IS_UNCOUNTED, &HAS_SPECULATED]
+    {
         flag.set(false);
     }
     DISCARDED.set(0);

@@ -5,7 +5,6 @@ writes to a foreign table. In `dblink` it is a `dblink_exec` after `BEGIN`.
 
 Expected: `pending` until the other server has answered, as in the control, where the request has one statement and no `BEGIN`.
 Happens: `unclear`, the client finds no payment, and then it appears.
-It is played on request.
 
 More cases: dblink
 """
