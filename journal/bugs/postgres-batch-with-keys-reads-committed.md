@@ -9,6 +9,6 @@
 **Fix.** We first held that the two cannot be told apart. But the driver parses a batch's statement in an earlier request, has each row's portal described, and adds a last line `RETURNING *` or `RETURNING "id"`. A write with all three marks and no `BEGIN` reads `unclear`.
 A lower limit than 16 statements does nothing, since the first part has one. Withdrawing `committed` later changes an answer that somebody may have read. `unclear` for every write that returns rows would take the definite answer from ordinary payments.
 
-**Cost.** This knows one driver's habits. A batch with a `RETURNING` of the client's own has only two of the marks, as a single prepared statement of libpq has, and its ID [still speaks for the first row](../../tests/known-bugs/postgres-batch-with-its-own-returning-reads-committed.py). Such a statement of libpq reads `unclear` if it ends in that very line.
+**Cost.** This knows one driver's habits. A batch with a `RETURNING` of the client's own has only two of the marks, as a single prepared statement of libpq has, and its ID still spoke for the first row. Such a statement of libpq read `unclear` if it ended in that very line. [The statement's name mended both](postgres-batch-with-its-own-returning-reads-committed.md).
 
 **Tests.** `tests/fixed-bugs/postgres-batch-with-keys-reads-committed.py`, and `postgres-single-payment-with-keys-reads-committed.py` beside it.

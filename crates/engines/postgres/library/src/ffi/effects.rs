@@ -153,9 +153,7 @@ pub(super) unsafe fn before_query(query: &pg::QueryDesc, flags: c_int) {
             return;
         }
         work::note(Deed::Writes);
-        if batch::is_possible() && !query.sourceText.is_null() {
-            batch::note_write(CStr::from_ptr(query.sourceText).to_bytes());
-        }
+        batch::note_write();
         let speculates = |node: *mut pg::Plan| {
             node.as_ref().is_some_and(|it| it.type_ == pg::T_ModifyTable)
                 && (*node.cast::<pg::ModifyTable>()).onConflictAction != pg::ONCONFLICT_NONE
@@ -279,4 +277,13 @@ pub fn returns_call() -> bool {
 pub fn runs_query() -> bool {
     // SAFETY: the active portal is alive.
     unsafe { pg::ActivePortal.as_ref().is_some_and(|it| it.strategy == pg::PORTAL_ONE_SELECT) }
+}
+
+/// Gives `read` the name of the statement that the client has bound to the unnamed portal, if there is one.
+pub fn with_bound_name<T>(read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+    // SAFETY: a portal that is found is alive, and so is its copy of the name. An unnamed statement has a null pointer.
+    unsafe {
+        let name = pg::GetPortalByName(c"".as_ptr()).as_ref()?.prepStmtName;
+        Some(read(if name.is_null() { b"" } else { CStr::from_ptr(name).to_bytes() }))
+    }
 }

@@ -153,10 +153,10 @@ pub fn name(commits: bool) -> Result<(), Refusal> {
         return Ok(());
     }
     let doubtful = if HAS_SPECULATED.get() { in_pairs } else { 0 };
-    let is_whole = commits && !effects::is_between_steps() && !batch::is_likely();
+    let is_whole = commits && !effects::is_between_steps() && batch::is_whole();
     let is_scratch = effects::may_be_only_scratch();
     // Anything else may be only a check before the payment, or a part of it.
-    if changed > doubtful && !is_scratch && !batch::is_likely() {
+    if changed > doubtful && !is_scratch && !batch::may_go_on() {
         IS_LAST_OF_ATTEMPT.set(true);
     }
     if id::is_held() { id::name_commit(changed > doubtful && is_whole && !is_scratch) } else { Ok(()) }

@@ -5,7 +5,6 @@ Another role looks the ID up. In `pool` the same role does, while the connection
 
 Expected: an outcome, and the next user's payment commits. Happens: `pending`, or that payment is aborted.
 The control pays 10 times.
-It is played on request.
 
 More cases: pool
 """

@@ -4,7 +4,6 @@ A client with default settings and autocommit on takes an ID, and sends `UPDATE 
 sixth run on, the driver puts a Sync between the two. The session is ended while the `INSERT` of the seventh run waits for a lock.
 
 Expected: `aborted` or `unclear`. Happens: `committed`, with the debit and without the payment. In the control it is the third run.
-It is played on request.
 """
 
 import re

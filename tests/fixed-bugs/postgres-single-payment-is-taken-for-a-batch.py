@@ -4,7 +4,6 @@ Autocommit is on. The driver prepares the statement from its sixth run on, and i
 The lookup also closes the idle connection.
 
 Expected: `committed`, and the connection stays. In the control the text has one line.
-It is played on request.
 """
 
 from lib import CONTROL, verdict

@@ -6,7 +6,6 @@ A client with default settings takes an ID, and sends one `executeBatch()` of 10
 Expected: `aborted` and no payment, `committed` and all, or `unclear`.
 Happens: `committed`, with 5 of them.
 The control has no `RETURNING`.
-It is played on request.
 """
 
 from lib import *
