@@ -5,7 +5,6 @@
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::Shutdown;
 use std::num::NonZeroU32;
 use std::os::unix::net::UnixStream;
 use std::sync::OnceLock;
@@ -169,7 +168,6 @@ fn try_call(call: Call, deadline: Option<Instant>) -> io::Result<Option<Answer>>
     drop(PARKED.take());
     let mut stream = connect(Inheritance::CALL_SOCKET)?;
     stream.write_all(&codec::encode(&call))?;
-    stream.shutdown(Shutdown::Write)?;
     let (mut answer, mut length) = ([0; MOST_ANSWER_BYTES], 0);
     // `read_to_end` would begin its wait anew after each signal, and replay sends one every 5 ms until its cancel has worked.
     loop {

@@ -1,4 +1,4 @@
-//! Questions that a session asks the store. Each takes a connection of its own, and ends when its sender stops writing.
+//! Questions that a session asks the store. Each takes a connection of its own, and is given up when its sender closes that.
 
 use std::time::Duration;
 

@@ -159,14 +159,32 @@ async fn take_call(
     runtime: Runtime<Postgres>,
     admission: Admission<Postgres>,
 ) -> io::Result<()> {
-    let mut call = Vec::new();
-    (&mut socket).take(MOST_CALL_BYTES).read_to_end(&mut call).await?;
-    let call = codec::decode(&call)?;
+    let (mut bytes, mut reader) = (Vec::new(), (&mut socket).take(MOST_CALL_BYTES));
+    let call = loop {
+        let is_at_end = reader.read_buf(&mut bytes).await? == 0;
+        match codec::decode(&bytes) {
+            Err(_) if !is_at_end => {}
+            call => break call?,
+        }
+    };
+    tokio::select! {
+        answer = answer(call, &instance, &runtime, &admission) => socket.write_all(&codec::encode(&answer?)).await,
+        // The session sends nothing more, so it has stopped waiting.
+        _ = socket.read_u8() => Ok(()),
+    }
+}
+
+async fn answer(
+    call: Call,
+    instance: &Instance,
+    runtime: &Runtime<Postgres>,
+    admission: &Admission<Postgres>,
+) -> io::Result<Answer> {
     if admission.primary().is_some() && matches!(call, Call::PositionBy(_) | Call::Reach(..)) {
         // A replica may have reported any of these positions already. The gate would hold the answer for as long anyway.
         instance.progress.wait_applied(instance.progress.proposed()).await.map_err(io::Error::other)?;
     }
-    let answer = match call {
+    Ok(match call {
         Call::Outcome { id, asker } => {
             let asker = asker.map(|role| role.to_string());
             Answer::Outcome(runtime.outcome(id, asker.as_deref(), Call::OUTCOME_WAIT).await)
@@ -174,9 +192,8 @@ async fn take_call(
         Call::PositionOf(lsn) => Answer::Position(instance.progress.position_of(lsn)),
         Call::PositionBy(lsn) => Answer::Position(instance.progress.position_by(lsn)),
         Call::Reach(position, limit) => {
-            let _ = runtime.wait_position(&admission, position, limit).await;
+            let _ = runtime.wait_position(admission, position, limit).await;
             Answer::Position(instance.progress.applied().position)
         }
-    };
-    socket.write_all(&codec::encode(&answer)).await
+    })
 }

@@ -3,7 +3,6 @@
 A session with a short `statement_timeout` waits 500 times for a position that is far ahead, with a limit of an hour, and closes.
 
 Expected: the store has about as many descriptors as before. Happens: 500 more. In the control the waits have a limit of a second.
-It is played on request.
 """
 
 import contextlib
