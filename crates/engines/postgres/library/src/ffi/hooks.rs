@@ -17,6 +17,7 @@ use crate::{gate, huge_pages, pulse, session, spinning, store, tap, turns};
 static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
 static mut NEXT_TRANSACTION_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
 static mut NEXT_LOGIN: pg::ClientAuthentication_hook_type = None;
+static mut NEXT_ANALYSIS: pg::post_parse_analyze_hook_type = None;
 static mut NEXT_UTILITY: pg::ProcessUtility_hook_type = None;
 static mut NEXT_EXECUTOR_START: pg::ExecutorStart_hook_type = None;
 static mut NEXT_EXECUTOR_END: pg::ExecutorEnd_hook_type = None;
@@ -64,6 +65,7 @@ extern "C" fn _PG_init() {
         libc::unsetenv(c"LD_PRELOAD".as_ptr());
         NEXT_STARTUP = (&raw mut pg::shmem_startup_hook).replace(Some(on_startup));
         NEXT_LOGIN = (&raw mut pg::ClientAuthentication_hook).replace(Some(on_login));
+        NEXT_ANALYSIS = (&raw mut pg::post_parse_analyze_hook).replace(Some(on_analysis));
         NEXT_UTILITY = (&raw mut pg::ProcessUtility_hook).replace(Some(on_utility));
         NEXT_EXECUTOR_START = (&raw mut pg::ExecutorStart_hook).replace(Some(on_executor_start));
         NEXT_EXECUTOR_END = (&raw mut pg::ExecutorEnd_hook).replace(Some(on_executor_end));
@@ -148,6 +150,26 @@ extern "C" fn on_transaction(event: pg::XactEvent, _: *mut c_void) {
     }
 }
 
+unsafe extern "C" fn on_analysis(
+    state: *mut pg::ParseState,
+    query: *mut pg::Query,
+    jumble: *mut pg::JumbleState,
+) {
+    // SAFETY: the query is alive, and the arguments are passed on as they came.
+    unsafe {
+        heed_cancel_before((*query).utilityStmt);
+        { NEXT_ANALYSIS }.inspect(|next| next(state, query, jumble));
+    }
+}
+
+/// A `ROLLBACK` and its kin must not fail for a cancel. Can raise an error.
+unsafe fn heed_cancel_before(utility: *const pg::Node) {
+    // SAFETY: the caller passes a node, or a null pointer for a query.
+    if unsafe { utility.as_ref() }.is_none_or(|it| it.type_ != pg::T_TransactionStmt) {
+        session::strong_reads::heed_cancel();
+    }
+}
+
 unsafe extern "C" fn on_utility(
     plan: *mut pg::PlannedStmt,
     text: *const c_char,
@@ -162,6 +184,7 @@ unsafe extern "C" fn on_utility(
     unsafe {
         let plan = super::utility::made_lasting(plan);
         let node = (*plan).utilityStmt;
+        heed_cancel_before(node);
         // It reads a table without the executor.
         if (*node).type_ == pg::T_CopyStmt {
             or_raise(session::functions::check_not_behind(true));

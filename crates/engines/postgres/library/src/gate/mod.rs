@@ -80,6 +80,7 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
             session::strong_reads::before_request();
         }
         b'C' => session::strong_reads::before_statement(),
+        b'D' => session::strong_reads::heed_cancel(),
         b'E' => visibility::end_commit(),
         _ => {}
     }

@@ -93,7 +93,7 @@ fn begin_work() {
 /// A statement is about to run. In a pipeline it may have been received before the last answer left. Can raise an error.
 pub fn before_executing() {
     SLOT.get().inspect(|slot| slot.is_at_work.store(1, SeqCst));
-    strong_reads::before_executing();
+    strong_reads::heed_cancel();
 }
 
 /// A message goes to the client.

@@ -88,8 +88,8 @@ pub fn before_statement() {
     }
 }
 
-/// A query is about to run. Can raise an error.
-pub fn before_executing() {
+/// The server has taken the request up: it has parsed a statement, begins one, or has a further row of one. Can raise an error.
+pub fn heed_cancel() {
     if IS_CANCELLED.take() {
         server::cancel();
     }

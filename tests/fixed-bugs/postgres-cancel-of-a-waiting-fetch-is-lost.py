@@ -4,7 +4,6 @@ A slow `FETCH` at the readers' port is cancelled while its replica lags. In `pre
 prepares, by a request of its own.
 
 Expected: 57014. Happens: the statement runs to its end. The control has no lag.
-It is played on request.
 
 More cases: prepared
 """
