@@ -14,7 +14,7 @@ const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h
     access/hash_xlog.h storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h \
     utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h \
-    catalog/pg_tablespace_d.h optimizer/planner.h nodes/nodeFuncs.h parser/analyze.h";
+    catalog/pg_tablespace_d.h optimizer/planner.h nodes/nodeFuncs.h parser/analyze.h commands/tablecmds.h";
 
 /// Everything of the server's that the library uses.
 const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMGR_ABI_EXTRA XLOG_BLCKSZ Pg_magic_struct \
@@ -48,7 +48,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ActivePortal TargetEntry GetActiveSnapshot XidInMVCCSnapshot InvalidateCatalogSnapshot ThereAreNoPriorRegisteredSnapshots \
     CacheRegisterSyscacheCallback SysCacheIdentifier GetSysCacheHashValue AcceptInvalidationMessages \
     GetTransactionSnapshot fmgr_info CreateStandaloneExprContext ReturnSetInfo GetAttributeByNum \
-    MyXactFlags XACT_FLAGS_ACCESSEDTEMPNAMESPACE get_rel_persistence \
+    PreCommit_on_commit_actions MyXactFlags XACT_FLAGS_ACCESSEDTEMPNAMESPACE get_rel_persistence \
     GetStartupBufferPinWaitBufId WaitEventClient GetPortalByName PortalDrop MaxBackends CheckPostmasterSignal SendPostmasterSignal \
     VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet \
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \

@@ -148,6 +148,19 @@ pub fn drops_files() -> bool {
     unsafe { pg::smgrGetPendingDeletes(true, &mut std::ptr::null_mut()) > 0 }
 }
 
+/// Drops and empties the tables that ask for that `ON COMMIT`, as the server is about to. Can raise an error.
+pub fn clear_temporary_tables() {
+    const HAS_USED_ANY: c_int = pg::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as c_int;
+    // SAFETY: the transaction's triggers have fired, and its portals are closed. The server's own call then passes over a table
+    // that has been dropped, and empties none without the flag, which a commit needs for nothing else.
+    unsafe {
+        if pg::MyXactFlags & HAS_USED_ANY != 0 {
+            pg::PreCommit_on_commit_actions();
+            pg::MyXactFlags &= !HAS_USED_ANY;
+        }
+    }
+}
+
 /// A value of `synchronous_commit`.
 #[derive(Clone, Copy)]
 pub struct CommitMode(c_int);

@@ -31,6 +31,10 @@ pub fn before(end: End) -> Result<(), Refusal> {
     }
     check_may_commit()?;
     work::name(end == End::Committed)?;
+    if end == End::Committed {
+        // That can take any time, and all other sessions wait for a commit that has begun.
+        server::clear_temporary_tables();
+    }
     visibility::begin_commit();
     // The gate waits for the log instead, after the locks are gone.
     OWN_MODE.set(Some(server::replace_commit_mode(CommitMode::ASYNCHRONOUS)));
