@@ -8,7 +8,7 @@ const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
     postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h storage/checksum.h \
     access/heapam.h access/relation.h catalog/pg_database.h utils/guc_tables.h \
-    access/genam.h catalog/pg_namespace.h utils/fmgroids.h \
+    access/genam.h catalog/partition.h catalog/pg_namespace.h utils/fmgroids.h \
     pgstat.h utils/pgstat_internal.h utils/lsyscache.h access/tableam.h utils/timeout.h \
     commands/dbcommands_xlog.h commands/defrem.h catalog/namespace.h catalog/pg_inherits.h access/heapam_xlog.h \
     access/hash_xlog.h storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
@@ -36,10 +36,11 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     GetConfigOption PqCommMethods pq_putemptymessage ClientAuthentication_hook STATUS_OK \
     DefineCustomBoolVariable SetConfigOption \
     DefineCustomStringVariable GUC_NO_SHOW_ALL GUC_SUPERUSER_ONLY GUC_DISALLOW_IN_FILE config_generic palloc0 pfree \
-    SearchSysCache1 ReleaseSysCache FormData_pg_database try_relation_open relation_close AccessShareLock \
+    SearchSysCache[12] ReleaseSysCache FormData_pg_database try_relation_open relation_close AccessShareLock \
     systable_(beginscan|getnext|endscan) ScanKeyInit BTEqualStrategyNumber F_OIDEQ F_NAMEEQ relation_open RelationGetIndexList list_free \
-    (Namespace|Inherits|Index)RelationId (ClassOid|ClassNameNsp|NamespaceName|InheritsParent|IndexRelid)IndexId RangeTblEntry \
-    Anum_pg_(class|namespace|inherits|index)_.* FormData_pg_(class|namespace|index) RELKIND_MATVIEW TransactionIdIsCurrentTransactionId \
+    (Namespace|Inherits|Index|Attribute)RelationId RangeTblEntry RELKIND_VIEW get_default_partition_oid \
+    (ClassOid|ClassNameNsp|NamespaceName|InheritsParent|InheritsRelidSeqno|IndexRelid|AttributeRelidName)IndexId \
+    Anum_pg_(class|namespace|inherits|index|attribute)_.* FormData_pg_(class|namespace|index|attribute) RELKIND_MATVIEW TransactionIdIsCurrentTransactionId \
     GetLatestSnapshot RegisterSnapshot UnregisterSnapshot GetHeapamTableAmRoutine ScanOptions HeapScanDescData \
     heap_beginscan heap_setscanlimits heap_getnext heap_endscan HEAP_NATTS_MASK HEAP_HASNULL \
     max_worker_processes RegisterBackgroundWorker BackgroundWorkerUnblockSignals BGWORKER_SHMEM_ACCESS BGW_NEVER_RESTART \

@@ -30,7 +30,8 @@ pub(super) unsafe fn before_query(query: &pg::QueryDesc, flags: c_int) {
             .filter(|_| query.operation == pg::CMD_INSERT && !plan.hasModifyingCTE);
         let unread = targets.map(|list| (*list.elements).int_value);
         for (place, entry) in (1..).zip(pg::items::<pg::RangeTblEntry>(plan.rtable)) {
-            if (*entry).rtekind == pg::RTE_RELATION && unread != Some(place) {
+            // Since PostgreSQL 16, a view's entry is that of a subquery, and still has its OID.
+            if matches!((*entry).rtekind, pg::RTE_RELATION | pg::RTE_SUBQUERY) && unread != Some(place) {
                 check((*entry).relid, query.snapshot);
             }
         }
@@ -59,14 +60,16 @@ unsafe fn check(table: pg::Oid, snapshot: pg::Snapshot) {
             // Clients retry nothing at a lower level, unless they are on a standby.
             && (pg::XactIsoLevel >= pg::XACT_REPEATABLE_READ as c_int || (*snapshot).takenDuringRecovery)
             && let past = Past(snapshot)
-            && let Some((class, is_newer)) = past.newest::<pg::FormData_pg_class>(pg::RELOID, table)
+            && let Some((class, is_newer)) = past.newest_class(table)
             && matches!(
                 class.relkind as u8,
-                pg::RELKIND_RELATION | pg::RELKIND_MATVIEW | pg::RELKIND_PARTITIONED_TABLE
+                pg::RELKIND_RELATION | pg::RELKIND_MATVIEW | pg::RELKIND_PARTITIONED_TABLE | pg::RELKIND_VIEW
             )
             && ((is_newer && (past.has_other_file(&class) || past.has_namesake(&class)))
                 || past.has_other_schema(class.relnamespace)
-                || past.has_other_children(&class)
+                || past.has_other_column(&class)
+|| past.has_other_query(&class)
+|| past.has_other_children(&class, is_newer)
                 || past.lacks_index(table))
         {
             let name = CStr::from_ptr(class.relname.data.as_ptr()).to_string_lossy();
@@ -87,21 +90,43 @@ impl Past {
     /// # Safety
     /// `Row` must be the fixed part of that cache's rows.
     unsafe fn newest<Row>(&self, cache: pg::SysCacheIdentifier, key: pg::Oid) -> Option<(Row, bool)> {
-        // SAFETY: the row stays in the cache until it is released.
+        // SAFETY: the caller vouches for the type.
+        let (row, writer) = unsafe { copied(pg::SearchSysCache1(cache as c_int, key as pg::Datum)) }?;
+        Some((row, self.lacks(writer)))
+    }
+
+    /// Whether `writer` is another transaction, which has committed since the snapshot.
+    fn lacks(&self, writer: pg::TransactionId) -> bool {
+        // SAFETY: the snapshot is alive.
+        unsafe { pg::XidInMVCCSnapshot(writer, self.0) && !pg::TransactionIdIsCurrentTransactionId(writer) }
+    }
+
+    /// The same for a table. If this transaction has written over a row that its snapshot lacks, that shows an earlier one too.
+    fn newest_class(&self, table: pg::Oid) -> Option<(pg::FormData_pg_class, bool)> {
+        // SAFETY: the type is this cache's.
         unsafe {
-            let row = pg::SearchSysCache1(cache as c_int, key as pg::Datum).as_mut()?;
-            let (found, writer) = (fixed_part(row), (*row.t_data).t_choice.t_heap.t_xmin);
-            pg::ReleaseSysCache(row);
-            Some((
-                found,
-                pg::XidInMVCCSnapshot(writer, self.0) && !pg::TransactionIdIsCurrentTransactionId(writer),
-            ))
+            let (class, writer) = copied(pg::SearchSysCache1(pg::RELOID as c_int, table as pg::Datum))?;
+            let is_own = pg::TransactionIdIsCurrentTransactionId(writer);
+            Some((class, self.lacks(writer) || (is_own && self.classes(table).len() > 1)))
         }
     }
 
     /// # Safety
     /// `Row` must be the fixed part of that catalog's rows, and the conditions must be on the first columns of its `index`.
     unsafe fn rows<Row>(&self, catalog: pg::Oid, index: pg::Oid, conditions: &[Condition]) -> Vec<Row> {
+        // SAFETY: the caller vouches for both.
+        unsafe { self.search(catalog, index, conditions, |row| fixed_part(row)) }
+    }
+
+    /// # Safety
+    /// The conditions must be on the first columns of the catalog's `index`.
+    unsafe fn search<T>(
+        &self,
+        catalog: pg::Oid,
+        index: pg::Oid,
+        conditions: &[Condition],
+        read: impl Fn(&pg::HeapTupleData) -> T,
+    ) -> Vec<T> {
         // SAFETY: this is how the server searches a catalog. Each row is alive until the next is fetched.
         unsafe {
             let mut keys = vec![zeroed(); conditions.len()];
@@ -111,23 +136,21 @@ impl Past {
             let catalog = pg::relation_open(catalog, pg::AccessShareLock as c_int);
             let scan =
                 pg::systable_beginscan(catalog, index, true, self.0, keys.len() as c_int, keys.as_mut_ptr());
-            let rows =
-                std::iter::from_fn(|| pg::systable_getnext(scan).as_ref().map(|it| fixed_part(it))).collect();
+            let rows = std::iter::from_fn(|| pg::systable_getnext(scan).as_ref().map(&read)).collect();
             pg::systable_endscan(scan);
             pg::relation_close(catalog, pg::AccessShareLock as c_int);
             rows
         }
     }
 
-    fn class(&self, oid: pg::Oid) -> Option<pg::FormData_pg_class> {
+    fn classes(&self, oid: pg::Oid) -> Vec<pg::FormData_pg_class> {
         // SAFETY: the types and the index are this catalog's. So it is with each search below.
         unsafe { self.rows(pg::RelationRelationId, pg::ClassOidIndexId, &[is(pg::Anum_pg_class_oid, oid)]) }
-            .pop()
     }
 
     /// Whether a table or an index has been rewritten.
     fn has_other_file(&self, now: &pg::FormData_pg_class) -> bool {
-        self.class(now.oid).is_some_and(|then| then.relfilenode != now.relfilenode)
+        self.classes(now.oid).iter().any(|then| then.relfilenode != now.relfilenode)
     }
 
     /// Whether a table has taken another's name.
@@ -160,9 +183,42 @@ impl Past {
         }
     }
 
-    /// Whether a table has lost a partition or a child, or gained one that is older than the snapshot.
-    fn has_other_children(&self, parent: &pg::FormData_pg_class) -> bool {
-        if !parent.relhassubclass && parent.relkind as u8 != pg::RELKIND_PARTITIONED_TABLE {
+    /// Whether a column has.
+    fn has_other_column(&self, table: &pg::FormData_pg_class) -> bool {
+        // SAFETY: see above.
+        (1..=table.relnatts).any(|number| unsafe {
+            let row = pg::SearchSysCache2(pg::ATTNUM as c_int, table.oid as pg::Datum, number as pg::Datum);
+            copied::<pg::FormData_pg_attribute>(row).is_some_and(|(now, writer)| {
+                let name = [
+                    is(pg::Anum_pg_attribute_attrelid, table.oid),
+                    is_named(pg::Anum_pg_attribute_attname, &now.attname),
+                ];
+                let (catalog, index) = (pg::AttributeRelationId, pg::AttributeRelidNameIndexId);
+                self.lacks(writer)
+                    && self
+                        .rows::<pg::FormData_pg_attribute>(catalog, index, &name)
+                        .iter()
+                        .any(|it| it.attnum != number)
+            })
+        })
+    }
+
+    /// Whether a view has been defined anew.
+    fn has_other_query(&self, view: &pg::FormData_pg_class) -> bool {
+        // SAFETY: each row begins with its OID, and this cache takes a name as a C string.
+        view.relkind as u8 == pg::RELKIND_VIEW
+            && unsafe {
+                let name = c"_RETURN".as_ptr() as pg::Datum;
+                let rule = pg::SearchSysCache2(pg::RULERELNAME as c_int, view.oid as pg::Datum, name);
+                copied::<pg::Oid>(rule).is_some_and(|(_, writer)| self.lacks(writer))
+                    && !self.classes(view.oid).is_empty()
+            }
+    }
+
+    /// Whether a table has lost a partition or a child, or gained one that is older than the snapshot. Or whether it has gained
+    /// one whose rows the snapshot may show elsewhere: in the default partition, or in one whose bounds may have changed.
+    fn has_other_children(&self, parent: &pg::FormData_pg_class, is_newer: bool) -> bool {
+        if !parent.relhassubclass && !is_newer && parent.relkind as u8 != pg::RELKIND_PARTITIONED_TABLE {
             return false;
         }
         // SAFETY: it is a plain variable. At a lower level, most statements take their snapshot once they have locked the parent.
@@ -176,7 +232,23 @@ impl Past {
                 it.rows::<pg::Oid>(pg::InheritsRelationId, pg::InheritsParentIndexId, &parent)
             })
         });
-        then.symmetric_difference(&now).any(|&child| self.class(child).is_some())
+        // SAFETY: the parent is locked.
+        let may_have_lost_rows = |&child: &pg::Oid| unsafe {
+            child == pg::get_default_partition_oid(parent.oid) || self.was_attached_anew(child)
+        };
+        then.symmetric_difference(&now).any(|&child| !self.classes(child).is_empty())
+            || (!now.is_subset(&then) && then.iter().any(may_have_lost_rows))
+    }
+
+    /// Whether the row that ties a child to its parent is newer than the snapshot.
+    fn was_attached_anew(&self, child: pg::Oid) -> bool {
+        let key = [is(pg::Anum_pg_inherits_inhrelid, child)];
+        // SAFETY: see above.
+        let writers = unsafe {
+            Self(null_mut())
+                .search(pg::InheritsRelationId, pg::InheritsRelidSeqnoIndexId, &key, |row| writer_of(row))
+        };
+        writers.into_iter().any(|it| self.lacks(it))
     }
 
     /// Whether this is a standby's snapshot, and one of the table's indexes was filled after it.
@@ -221,4 +293,19 @@ fn is_named(column: u32, name: &pg::NameData) -> Condition {
 unsafe fn fixed_part<Row>(row: &pg::HeapTupleData) -> Row {
     // SAFETY: the caller vouches for the type. The columns follow the header.
     unsafe { row.t_data.byte_add((*row.t_data).t_hoff.into()).cast::<Row>().read() }
+}
+
+unsafe fn writer_of(row: &pg::HeapTupleData) -> pg::TransactionId {
+    // SAFETY: the caller passes a row of a table, which has such a header.
+    unsafe { (*row.t_data).t_choice.t_heap.t_xmin }
+}
+
+/// The fixed part and the writer of the row that a cache has found, if any. It is released.
+unsafe fn copied<Row>(row: pg::HeapTuple) -> Option<(Row, pg::TransactionId)> {
+    // SAFETY: the caller vouches for the type. The row stays in the cache until it is released.
+    unsafe {
+        let found = row.as_ref().map(|it| (fixed_part(it), writer_of(it)))?;
+        pg::ReleaseSysCache(row);
+        Some(found)
+    }
 }

@@ -5,12 +5,14 @@ Each migration keeps the sum at 400 in every committed state, but for `child`, a
   column    a column is added, filled, and takes the old one's name
   split     rows move from the default partition into a new one
   view      the table is replaced by a view of a new table
+  redefined a view is replaced by one of a new table
+  bounds    a partition is attached anew with narrower bounds, and rows move into a new one
   child     the last child is dropped, and the parent is analyzed
   own       the table is rewritten, and the snapshot's transaction then grants a right on it
 
 Expected: 400, or an error. In the control the snapshot reads before the migration.
 
-Each of these is an argument.
+More cases: split, view, child, own, redefined, bounds
 """
 
 import sys
@@ -22,6 +24,9 @@ from pgkit import Pg
 PLAIN = "CREATE TABLE t (id int, balance int)"
 ROWS = "INSERT INTO t SELECT generate_series(1, 4), 100"
 MOVE = "WITH moved AS (DELETE FROM t WHERE id > 2 RETURNING *) INSERT INTO part TABLE moved"
+ATTACH = (
+    "ALTER TABLE t ATTACH PARTITION rest FOR VALUES IN (1, 2); ALTER TABLE t ATTACH PARTITION part FOR VALUES IN (3, 4)"
+)
 CASES = {
     "column": [
         f"{PLAIN}; {ROWS}",
@@ -34,6 +39,14 @@ CASES = {
         f"CREATE TABLE part (LIKE t); {MOVE}; ALTER TABLE t ATTACH PARTITION part FOR VALUES IN (3, 4)",
     ],
     "view": [f"{PLAIN}; {ROWS}", "CREATE TABLE newer AS TABLE t; DROP TABLE t; CREATE VIEW t AS TABLE newer"],
+    "redefined": [
+        "CREATE TABLE old AS SELECT generate_series(1, 4) id, 100 balance; CREATE VIEW t AS TABLE old",
+        "CREATE TABLE newer AS TABLE old; CREATE OR REPLACE VIEW t AS TABLE newer",
+    ],
+    "bounds": [
+        f"{PLAIN} PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF t FOR VALUES IN (1, 2, 3, 4); {ROWS}",
+        f"CREATE TABLE part (LIKE t); {MOVE}; ALTER TABLE t DETACH PARTITION rest; {ATTACH}",
+    ],
     "child": [f"{PLAIN}; {ROWS}; CREATE TABLE part () INHERITS (t); {MOVE}", "DROP TABLE part", "ANALYZE t"],
     "own": [f"{PLAIN}; {ROWS}", "ALTER TABLE t ALTER balance TYPE bigint"],
 }
