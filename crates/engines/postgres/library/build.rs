@@ -38,7 +38,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     DefineCustomStringVariable GUC_NO_SHOW_ALL GUC_SUPERUSER_ONLY GUC_DISALLOW_IN_FILE config_generic palloc0 pfree \
     SearchSysCache[12] ReleaseSysCache FormData_pg_database try_relation_open relation_close AccessShareLock \
     systable_(beginscan|getnext|endscan) ScanKeyInit BTEqualStrategyNumber F_OIDEQ F_NAMEEQ relation_open RelationGetIndexList list_free \
-    (Namespace|Inherits|Index|Attribute)RelationId RangeTblEntry RELKIND_VIEW get_default_partition_oid \
+    (Namespace|Inherits|Index|Attribute)RelationId RangeTblEntry RELKIND_VIEW get_default_partition_oid get_partition_parent \
     (ClassOid|ClassNameNsp|NamespaceName|InheritsParent|InheritsRelidSeqno|IndexRelid|AttributeRelidName)IndexId \
     Anum_pg_(class|namespace|inherits|index|attribute)_.* FormData_pg_(class|namespace|index|attribute) RELKIND_MATVIEW TransactionIdIsCurrentTransactionId \
     GetLatestSnapshot RegisterSnapshot UnregisterSnapshot GetHeapamTableAmRoutine ScanOptions HeapScanDescData \
@@ -58,7 +58,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     post_parse_analyze_hook planner_hook standard_planner PlanInvalItem lappend check_functions_in_node (query|expression)_tree_walker(_impl)? \
     debug_query_string disable_timeout QueryCancelPending \
     ActiveSnapshotSet func_volatile RangeVarGetRelidExtended RVROption find_all_inheritors get_rel_relkind \
-    DiscardStmt CopyStmt NoLock RowExclusiveLock RELKIND_FOREIGN_TABLE RELKIND_PARTITIONED_TABLE \
+    RelationGetNumberOfBlocksInFork DiscardStmt CopyStmt NoLock RowExclusiveLock RELKIND_FOREIGN_TABLE RELKIND_PARTITIONED_TABLE \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes \
     ParseAbortRecord XLOG_XACT_ABORT XLOG_XACT_ABORT_PREPARED DEFAULTTABLESPACE_OID";
 

@@ -57,20 +57,20 @@ unsafe fn check(table: pg::Oid, snapshot: pg::Snapshot) {
     unsafe {
         if table >= pg::FirstNormalObjectId
             && snapshot.as_ref().is_some_and(|it| it.snapshot_type == pg::SNAPSHOT_MVCC)
-            // Clients retry nothing at a lower level, unless they are on a standby.
-            && (pg::XactIsoLevel >= pg::XACT_REPEATABLE_READ as c_int || (*snapshot).takenDuringRecovery)
+            // Clients seldom retry at a lower level, unless they are on a standby.
+            && let may_retry = (super::server::is_above_read_committed() || (*snapshot).takenDuringRecovery)
             && let past = Past(snapshot)
             && let Some((class, is_newer)) = past.newest_class(table)
             && matches!(
                 class.relkind as u8,
                 pg::RELKIND_RELATION | pg::RELKIND_MATVIEW | pg::RELKIND_PARTITIONED_TABLE | pg::RELKIND_VIEW
             )
-            && ((is_newer && (past.has_other_file(&class) || past.has_namesake(&class)))
+            && ((is_newer && past.has_replaced_partition(&class)) || (may_retry && ((is_newer && (past.has_other_file(&class) || past.has_namesake(&class)))
                 || past.has_other_schema(class.relnamespace)
                 || past.has_other_column(&class)
 || past.has_other_query(&class)
 || past.has_other_children(&class, is_newer)
-                || past.lacks_index(table))
+                || past.lacks_index(table))))
         {
             let name = CStr::from_ptr(class.relname.data.as_ptr()).to_string_lossy();
             let why = format!(
@@ -225,19 +225,41 @@ impl Past {
         if unsafe { pg::XactIsoLevel } < pg::XACT_REPEATABLE_READ as c_int {
             return false;
         }
-        let [then, now] = [self, &Self(null_mut())].map(|it| {
-            let parent = [is(pg::Anum_pg_inherits_inhparent, parent.oid)];
-            // SAFETY: see above. Each row begins with the child.
-            BTreeSet::from_iter(unsafe {
-                it.rows::<pg::Oid>(pg::InheritsRelationId, pg::InheritsParentIndexId, &parent)
-            })
-        });
+        let [then, now] = self.children(parent.oid);
         // SAFETY: the parent is locked.
         let may_have_lost_rows = |&child: &pg::Oid| unsafe {
             child == pg::get_default_partition_oid(parent.oid) || self.was_attached_anew(child)
         };
         then.symmetric_difference(&now).any(|&child| !self.classes(child).is_empty())
             || (!now.is_subset(&then) && then.iter().any(may_have_lost_rows))
+    }
+
+    /// The children of `parent` in the snapshot, and the newest.
+    fn children(&self, parent: pg::Oid) -> [BTreeSet<pg::Oid>; 2] {
+        [self, &Self(null_mut())].map(|it| {
+            let parent = [is(pg::Anum_pg_inherits_inhparent, parent)];
+            // SAFETY: see above. Each row begins with the child.
+            BTreeSet::from_iter(unsafe {
+                it.rows::<pg::Oid>(pg::InheritsRelationId, pg::InheritsParentIndexId, &parent)
+            })
+        })
+    }
+
+    /// Whether `table` has rows, and has become a partition of a table that has lost another. It may hold that one's rows.
+    fn has_replaced_partition(&self, table: &pg::FormData_pg_class) -> bool {
+        if !table.relispartition || table.relkind as u8 != pg::RELKIND_RELATION {
+            return false;
+        }
+        // SAFETY: the partition is locked, and has a file.
+        unsafe {
+            let [then, now] = self.children(pg::get_partition_parent(table.oid, true));
+            !then.contains(&table.oid) && !then.is_subset(&now) && {
+                let table = pg::relation_open(table.oid, pg::NoLock as c_int);
+                let pages = pg::RelationGetNumberOfBlocksInFork(table, pg::MAIN_FORKNUM);
+                pg::relation_close(table, pg::NoLock as c_int);
+                pages > 0
+            }
+        }
     }
 
     /// Whether the row that ties a child to its parent is newer than the snapshot.
