@@ -1,5 +1,6 @@
 //! Functions of the C library, replaced through `LD_PRELOAD`. The barrier needs `fsync`, and `pwrite` and `open` by both their
 //! names. Sessions need `recv`, since the server has no hook between reading a request and taking its snapshot.
+//! Logins need `SSL_read` too, since it has none between reading their options and checking their password.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem::{transmute, zeroed};
@@ -172,10 +173,37 @@ unsafe extern "C" fn recv(socket: c_int, to: *mut c_void, length: usize, flags: 
             }
         };
         match received {
-            Some(1..) => session::after_receiving(),
+            Some(length @ 1..) => {
+                note_if_login(to, length as usize);
+                session::after_receiving()
+            }
             Some(_) => {}
             None => *libc::__errno_location() = libc::EINTR,
         }
         received.unwrap_or(-1)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn SSL_read(connection: *mut c_void, to: *mut c_void, length: c_int) -> c_int {
+    type Read = unsafe extern "C" fn(*mut c_void, *mut c_void, c_int) -> c_int;
+    static FOUND: OnceLock<usize> = OnceLock::new();
+    // SAFETY: that is the function's signature, and the arguments are the caller's.
+    unsafe {
+        let read = transmute::<usize, Read>(next(c"SSL_read", &FOUND))(connection, to, length);
+        if read > 0 {
+            note_if_login(to, read as usize);
+        }
+        read
+    }
+}
+
+/// So many bytes have been read to `start`.
+unsafe fn note_if_login(start: *const c_void, length: usize) {
+    // SAFETY: the caller vouches for the bytes. The port has no user until the server has parsed the client's options.
+    unsafe {
+        if pg::MyProcPort.as_ref().is_some_and(|port| port.user_name.is_null()) {
+            strong_reads::before_options(std::slice::from_raw_parts(start.cast(), length));
+        }
     }
 }

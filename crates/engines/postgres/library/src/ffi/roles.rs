@@ -10,13 +10,24 @@ use crate::refusal::{Refusal, SqlState};
 thread_local! {
     /// One bit stands for each role, by the hash of its OID. Roles that share a bit cost at most a second login.
     static CHANGED: Cell<u64> = const { Cell::new(0) };
+    /// Whether any membership or database has changed.
+    static HAVE_RIGHTS_CHANGED: Cell<bool> = const { Cell::new(false) };
     static OWN: Cell<u64> = const { Cell::new(0) };
 }
 
 /// The postmaster calls this, so each session hears of every change after its first look at the catalogs.
 pub(super) fn watch() {
     // SAFETY: this is how an extension asks for that.
-    unsafe { pg::CacheRegisterSyscacheCallback(pg::AUTHOID as c_int, Some(on_change), 0) }
+    unsafe {
+        pg::CacheRegisterSyscacheCallback(pg::AUTHOID as c_int, Some(on_change), 0);
+        for cache in [pg::AUTHMEMROLEMEM, pg::DATABASEOID] {
+            pg::CacheRegisterSyscacheCallback(cache as c_int, Some(on_change_of_rights), 0);
+        }
+    }
+}
+
+extern "C" fn on_change_of_rights(_: pg::Datum, _: c_int, _: u32) {
+    HAVE_RIGHTS_CHANGED.set(true);
 }
 
 /// A hash of 0 stands for all roles.
@@ -34,13 +45,13 @@ pub fn note_own(role: u32) {
     OWN.set(bit_of(unsafe { pg::GetSysCacheHashValue(pg::AUTHOID as c_int, role as pg::Datum, 0, 0, 0) }));
 }
 
-/// Ends the session if that role has changed since. Only the first call does anything.
-pub fn refuse_stale_login() {
+/// Ends the session if that role has changed since, or any right has, unless the login `was_fresh`. Only the first call does anything.
+pub fn refuse_stale_login(was_fresh: bool) {
     let own = OWN.take();
     if own != 0 {
         // SAFETY: the server makes the same call before each transaction.
         unsafe { pg::AcceptInvalidationMessages() };
-        if CHANGED.get() & own != 0 {
+        if CHANGED.get() & own != 0 || (HAVE_RIGHTS_CHANGED.get() && !was_fresh) {
             let why = "this role may have changed during the login; try again";
             or_raise(Err(Refusal::fatal(SqlState::CANNOT_CONNECT_NOW, why)))
         }

@@ -29,6 +29,8 @@ thread_local! {
     static UNREAD: Cell<Option<Arrival>> = const { Cell::new(None) };
     /// The first request may come together with the password. And more may follow a `COMMIT` that ends a lasting snapshot.
     static HAS_UNCONFIRMED_BYTES: Cell<bool> = const { Cell::new(true) };
+    /// Whether the replica had caught up as it began to check the login.
+    static HAS_FRESH_LOGIN: Cell<bool> = const { Cell::new(false) };
     /// Whether the request was cancelled while it waited. The server drops a cancel that comes before it has read a request.
     static IS_CANCELLED: Cell<bool> = const { Cell::new(false) };
 }
@@ -59,9 +61,23 @@ pub fn are_on() -> bool {
     matches!(DOOR.get(), Some(Door::Replica(_))) && server::wants_strong_reads()
 }
 
-/// The router has asked for them, and the server has not looked up the client's role, password or database yet.
+/// These `bytes` of a login have come, and the server has not parsed its options yet.
+pub fn before_options(bytes: &[u8]) {
+    if asks_for_them(bytes) {
+        before_login();
+    }
+}
+
+/// Whether a login has the option in a usual spelling. If it has another, it is checked [afterwards](roles::refuse_stale_login).
+fn asks_for_them(login: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(login).to_ascii_lowercase().replace('-', "_").replace('\0', "=");
+    let value = text.rsplit_once("synod.strong_reads=").map(|(_, rest)| rest);
+    value.is_some_and(|it| ["on", "t", "y", "1"].iter().any(|start| it.starts_with(start)))
+}
+
+/// They are asked for, and the server has not looked up the client's role, password or database yet.
 pub fn before_login() {
-    if matches!(store::memory().door(), Door::Replica(_)) {
+    if matches!(store::memory().door(), Door::Replica(_)) && !HAS_FRESH_LOGIN.replace(true) {
         // Replay does not know of this process yet, and so cannot be waiting for it.
         catch_up(|| {});
     }
@@ -82,8 +98,7 @@ pub fn before_statement() {
         // Replay drops a database only once every session has handled a signal.
         catch_up(server::handle_interrupts);
         server::handle_interrupts();
-        // A login that has asked by an option was checked against the roles of a replica that had not caught up.
-        roles::refuse_stale_login();
+        roles::refuse_stale_login(HAS_FRESH_LOGIN.get());
         HAS_UNCONFIRMED_BYTES.set(false);
     }
 }

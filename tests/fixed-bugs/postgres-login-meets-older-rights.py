@@ -1,9 +1,11 @@
 """A PostgreSQL replica that lags checks a login with `synod.strong_reads` against older catalogs. It refuses a new
 password, overlooks a revoked `CONNECT` or membership, and misses a role's new setting. In the control it does not lag.
+The login uses TLS, except in `plain`.
 
-It is played on request.
+More cases: plain
 """
 
+import sys
 import threading
 
 import psycopg
@@ -11,6 +13,7 @@ from lib import CONTROL, verdict, wait_for
 from postgres import Postgres
 
 STRONG = "-c synod.strong_reads=on"
+TLS = "disable" if "plain" in sys.argv else "require"
 cluster = Postgres().create("--lease", "3s")
 replica, tools = cluster.replicas()[0], cluster.superuser()
 admin = wait_for("the replica", lambda: cluster.connect(replica, **tools))
@@ -23,7 +26,7 @@ cluster.sql(
 
 def log_in(options):
     try:
-        with cluster.connect(replica, "clerk", "new", options=f"{STRONG} {options}") as session:
+        with cluster.connect(replica, "clerk", "new", options=f"{STRONG} {options}", sslmode=TLS) as session:
             return session.execute("SHOW search_path").fetchone()[0]
     except psycopg.OperationalError:
         return "refused"
