@@ -15,6 +15,7 @@
 mod aliases;
 mod bell;
 mod call;
+mod hint;
 mod inheritance;
 mod keeper;
 mod lsn;
@@ -33,6 +34,7 @@ mod turns;
 
 pub use bell::Bell;
 pub use call::{Answer, Call};
+pub use hint::Hint;
 pub use inheritance::Inheritance;
 pub use keeper::Keeper;
 pub use lsn::{Lsn, PAGE_BYTES, SEGMENT_BYTES, SharedLsn};

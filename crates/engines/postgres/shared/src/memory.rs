@@ -9,7 +9,7 @@ use synod_types::Epoch;
 
 use crate::aliases::Aliases;
 use crate::lsn::SharedLsn;
-use crate::{Bell, Fencing, Lsn, LsnBells, RecentCommits, Slot, SlotSet, Turns};
+use crate::{Bell, Fencing, Hint, Lsn, LsnBells, RecentCommits, Slot, SlotSet, Turns};
 
 /// PostgreSQL never has more processes than this. Slots that are not used take no memory.
 pub(crate) const SLOTS: usize = 1 << 18;
@@ -51,6 +51,8 @@ pub struct Memory {
     /// Rings when `confirmed` moves, on that round's channel.
     pub confirmed_bell: Bell,
 
+    /// Says which other member is the primary, as far as the store knows.
+    pub primary: Hint,
     door: AtomicU64,
     is_over: AtomicU32,
     is_disk_full: AtomicU32,

@@ -24,6 +24,7 @@ use crate::{Error, Postgres};
 const MOST_CALL_BYTES: u64 = 256;
 /// The pause after a call could not be accepted, as for lack of descriptors.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const SHOW_PRIMARY_EVERY: Duration = Duration::from_millis(100);
 const IDLE_WAKE_EVERY: Duration = Duration::from_secs(1);
 
 /// Sessions that wake each other gain only if they find idle cores. See journal/postgres-tail.md.
@@ -65,9 +66,19 @@ async fn follow_roles(runtime: &Runtime<Postgres>, config: &Config) -> io::Resul
             () = admission.ended() => {}
             Err(error) = take_calls(instance, runtime, &admission) => instance.fail(Error::from(error).into()),
             () = reload_on_hangups => {}
+            () = show_primary(instance, runtime), if admission.primary().is_none() => {}
         }
         instance.server.memory().set_door(Door::Closed);
         admission.ended().await;
+    }
+}
+
+/// Lets a replica's sessions name the primary as they refuse a write. Never returns.
+async fn show_primary(instance: &Instance, runtime: &Runtime<Postgres>) {
+    loop {
+        let text = runtime.primary().map(|it| format!("the primary is member {} at {}", it.member, it.sql));
+        instance.server.memory().primary.set(&text.unwrap_or_default());
+        tokio::time::sleep(SHOW_PRIMARY_EVERY).await;
     }
 }
 

@@ -1,8 +1,13 @@
-//! Keeps a request that has committed from ending in an error that means "not committed".
+//! Keeps a request that has committed from ending in an error that means "not committed". And has a replica's refusal name
+//! the primary.
 
 use std::cell::Cell;
 
+use synod_postgres_shared::Door;
+
 use crate::ffi::{effects, server};
+use crate::refusal::SqlState;
+use crate::store;
 
 /// A client takes these to mean that it may send the whole request again: a read-only server, a full disk, a conflict, a
 /// deadlock, a lock's timeout, a cancel and a termination.
@@ -30,18 +35,26 @@ pub fn end_request() {
     HAS_COMMITTED.set(false);
 }
 
-/// The body to send in place of that of an `error`, if that would deny a commit. Each field is a letter, a text and a zero.
+/// The body to send in place of that of an `error`, if any. Each field is a letter, a text and a zero.
 pub fn corrected(error: &[u8]) -> Option<Vec<u8>> {
     let fields = || error.split(|&byte| byte == 0);
-    let code = fields().find_map(|field| field.strip_prefix(b"C"))?;
-    (HAS_COMMITTED.get() && DENIALS.contains(&code)).then(|| {
-        let fields = fields().map(|field| match field {
-            [b'C', ..] => [b"C", RESOLUTION_UNKNOWN].concat(),
-            [b'M', text @ ..] => {
-                [b"Mthis request has committed, and then failed with ", code, b": ", text].concat()
-            }
-            other => other.to_vec(),
-        });
-        Vec::from_iter(fields).join(&0)
-    })
+    let field = |letter| fields().find_map(|field| field.strip_prefix(letter));
+    let (code, text) = (field(b"C")?, field(b"M")?);
+    let (code, text) = if HAS_COMMITTED.get() && DENIALS.contains(&code) {
+        (
+            RESOLUTION_UNKNOWN,
+            [b"this request has committed, and then failed with ", code, b": ", text].concat(),
+        )
+    } else if code == SqlState::READ_ONLY.0 && matches!(super::DOOR.get(), Some(Door::Replica(_))) {
+        let primary = Some(store::memory().primary.get()).filter(|it| !it.is_empty())?;
+        (code, [text, b"; ", &primary].concat())
+    } else {
+        return None;
+    };
+    let fields = fields().map(|field| match field {
+        [b'C', ..] => [b"C", code].concat(),
+        [b'M', ..] => [b"M", &text[..]].concat(),
+        other => other.to_vec(),
+    });
+    Some(Vec::from_iter(fields).join(&0))
 }
