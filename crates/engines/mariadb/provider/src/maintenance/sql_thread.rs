@@ -179,6 +179,8 @@ impl Rounds {
                 // It has just closed by itself. Any other is killed again in each round until it is gone, since the server
                 // can say OK to a `KILL` and then drop it along with an earlier one.
                 self.provider.sessions.forget(session.connection);
+            } else if session.is_fenced() {
+                self.provider.server.wake_killed(session.connection);
             }
         }
     }

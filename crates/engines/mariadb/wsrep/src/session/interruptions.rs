@@ -9,18 +9,21 @@ use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int};
 use std::sync::{Mutex, MutexGuard};
 
-use crate::Thread;
 use crate::sys::abi::{Opaque, StorageEngine};
 use crate::sys::engines::innodb;
 use crate::sys::hook::Wrapped;
 use crate::sys::methods::{self, Ask};
 use crate::sys::process::guarded;
 use crate::sys::symbols::symbols;
+use crate::{Server, Thread};
 
 const INTERRUPTED: u32 = 1317;
 const MESSAGE: &str = "the statement was interrupted";
 /// The command that the sessions of InnoDB's background work always show.
 const COM_DAEMON: c_int = 29;
+
+/// How urgent an interruption is: `THD_ABORT_ASAP`.
+const AT_ONCE: c_int = 100;
 
 /// For each connection that has been interrupted, the last statement that was, and the server's error for that.
 static STATEMENTS: Mutex<BTreeMap<u64, (u64, u32)>> = Mutex::new(BTreeMap::new());
@@ -68,6 +71,27 @@ pub(crate) fn note(victim: &Thread) {
     // Our own sessions all have the same number.
     if let (error @ 1.., connection @ 1..) = (victim.interruption(), victim.connection()) {
         statements().insert(connection, (victim.statement(), error));
+    }
+}
+
+impl Server {
+    /// Ends a killed session's wait for a row. InnoDB hears nothing of a `KILL` by one of our own sessions, which lack `wsrep_on`.
+    pub fn wake_killed(&self, connection: u64) {
+        let server = symbols();
+        // SAFETY: the session cannot end while its lock against kills is held. The server makes this call under the same two locks,
+        // and InnoDB does not use its first argument.
+        unsafe {
+            let victim = (server.find_thread)(connection, false);
+            if victim.is_null() {
+                return;
+            }
+            (server.wsrep_thd_lock)(victim);
+            if Thread::new(victim).is_interrupted() {
+                interrupt(std::ptr::null_mut(), victim, AT_ONCE);
+            }
+            (server.wsrep_thd_unlock)(victim);
+            (server.wsrep_thd_kill_unlock)(victim);
+        }
     }
 }
 

@@ -68,6 +68,8 @@ symbols! {
     take_kill_back = "_Z31wsrep_restore_kill_after_commitP3THD": unsafe extern "C" fn(Opaque),
     request_rollback = "_ZN3THD28mark_transaction_to_rollbackEb": unsafe extern "C" fn(Opaque, bool),
     killed_errno = "_ZN3THD12killed_errnoEv": unsafe extern "C" fn(Opaque) -> c_int,
+    wsrep_thd_lock = "wsrep_thd_LOCK": unsafe extern "C" fn(Opaque),
+    wsrep_thd_unlock = "wsrep_thd_UNLOCK": unsafe extern "C" fn(Opaque),
     wsrep_thd_kill_lock = "wsrep_thd_kill_LOCK": unsafe extern "C" fn(Opaque),
     wsrep_thd_kill_unlock = "wsrep_thd_kill_UNLOCK": unsafe extern "C" fn(Opaque),
     reset_killed = "_ZN3THD12reset_killedEv": unsafe extern "C" fn(Opaque),

@@ -26,6 +26,9 @@ const SHOWN_BYTES: usize = 200;
 /// that has taken this long is cancelled for that.
 const HALF_CLOSE_GRACE: Duration = Duration::from_secs(1);
 
+/// A session that a lookup has aborted gets this long to say so itself. Then it is ended, since a retry needs its locks.
+const FENCED_GRACE: Duration = Duration::from_secs(1);
+
 tokio::task_local! {
     /// The session whose request is being served.
     static CURRENT: Arc<Control>;
@@ -97,6 +100,9 @@ struct Activity {
     /// Wakes the current statement.
     waker: Option<Waker>,
     peer: Option<Arc<dyn ClientSocket>>,
+    /// Tells whether a lookup has aborted the session's last ID.
+    is_fenced: Option<Box<dyn Fn() -> bool + Send>>,
+    fenced_since: Option<Instant>,
 }
 
 /// One line of `SHOW PROCESSLIST`.
@@ -138,6 +144,8 @@ impl Control {
             interrupt: None,
             waker: None,
             peer: None,
+            is_fenced: None,
+            fenced_since: None,
         };
         Self { login, shared, account: MemoryAccount::default(), activity: Mutex::new(activity) }
     }
@@ -148,6 +156,11 @@ impl Control {
 
     pub fn attach(&self, peer: Arc<dyn ClientSocket>) {
         self.activity.lock().peer = Some(peer);
+    }
+
+    /// The session has taken an ID, and is to be ended if that `is_fenced`.
+    pub fn watch_fence(&self, is_fenced: impl Fn() -> bool + Send + 'static) {
+        self.activity.lock().is_fenced = Some(Box::new(is_fenced));
     }
 
     /// Serves a request whose text is `sql`. Its steps and charges are this session's.
@@ -237,7 +250,10 @@ impl Control {
     pub(super) fn interrupt_if_overdue(&self, now: Instant) {
         let mut activity = self.activity.lock();
         let is_slow = !activity.is_idle() && now >= activity.since + HALF_CLOSE_GRACE;
+        let is_aborted = activity.is_fenced.as_ref().is_some_and(|is_fenced| is_fenced())
+            && now >= *activity.fenced_since.get_or_insert(now) + FENCED_GRACE;
         let why = match activity.phase {
+            _ if is_aborted => Interrupt::KillConnection,
             _ if is_slow && activity.peer.as_ref().is_some_and(|peer| peer.has_left()) => {
                 Interrupt::ClientLeft
             }

@@ -61,6 +61,7 @@ impl Session {
                 self.admission.primary().ok_or(StoreError::NotPrimary)?.reserve(self.login().user.clone())?
             }
         };
+        self.control().watch_fence(reservation.fence_probe());
         Ok(self.reservation.insert(reservation).id())
     }
 

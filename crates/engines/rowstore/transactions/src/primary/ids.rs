@@ -127,6 +127,12 @@ impl Reservation {
         *self.fenced.borrow()
     }
 
+    /// Tells the same to another thread.
+    pub fn fence_probe(&self) -> impl Fn() -> bool + Send + use<> {
+        let fenced = self.fenced.clone();
+        move || *fenced.borrow()
+    }
+
     /// Resolves when it is fenced.
     pub async fn fenced(&self) {
         if self.fenced.clone().wait_for(|fenced| *fenced).await.is_err() {

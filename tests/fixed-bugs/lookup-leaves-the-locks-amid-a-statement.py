@@ -7,7 +7,6 @@ settings, and its client has stopped reading a large result. Its ID is looked up
 Expected: the retry gets the row.
 Happens: it gets 1205, again and again.
 In the control the transaction is idle.
-It is played on request.
 """
 
 from lib import *
