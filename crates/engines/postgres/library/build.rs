@@ -8,13 +8,13 @@ const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
     postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h storage/checksum.h \
     access/heapam.h access/relation.h catalog/pg_database.h utils/guc_tables.h \
-    access/genam.h catalog/pg_namespace.h utils/fmgroids.h \
+    access/genam.h catalog/partition.h catalog/pg_namespace.h utils/fmgroids.h \
     pgstat.h utils/pgstat_internal.h utils/lsyscache.h access/tableam.h utils/timeout.h \
     commands/dbcommands_xlog.h commands/defrem.h catalog/namespace.h catalog/pg_inherits.h access/heapam_xlog.h \
     access/hash_xlog.h storage/ipc.h storage/lwlock.h storage/proc.h storage/shmem.h tcop/utility.h utils/acl.h \
     utils/builtins.h access/xlog_internal.h tcop/pquery.h utils/snapmgr.h \
     utils/inval.h utils/syscache.h utils/rel.h utils/guc.h catalog/storage.h catalog/objectaccess.h catalog/pg_database_d.h \
-    catalog/pg_tablespace_d.h optimizer/planner.h nodes/nodeFuncs.h";
+    catalog/pg_tablespace_d.h optimizer/planner.h nodes/nodeFuncs.h parser/analyze.h commands/tablecmds.h";
 
 /// Everything of the server's that the library uses.
 const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMGR_ABI_EXTRA XLOG_BLCKSZ Pg_magic_struct \
@@ -36,10 +36,11 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     GetConfigOption PqCommMethods pq_putemptymessage ClientAuthentication_hook STATUS_OK \
     DefineCustomBoolVariable SetConfigOption \
     DefineCustomStringVariable GUC_NO_SHOW_ALL GUC_SUPERUSER_ONLY GUC_DISALLOW_IN_FILE config_generic palloc0 pfree \
-    SearchSysCache1 ReleaseSysCache FormData_pg_database try_relation_open relation_close AccessShareLock \
+    SearchSysCache[12] ReleaseSysCache FormData_pg_database try_relation_open relation_close AccessShareLock \
     systable_(beginscan|getnext|endscan) ScanKeyInit BTEqualStrategyNumber F_OIDEQ F_NAMEEQ relation_open RelationGetIndexList list_free \
-    (Namespace|Inherits|Index)RelationId (ClassOid|ClassNameNsp|NamespaceName|InheritsParent|IndexRelid)IndexId RangeTblEntry \
-    Anum_pg_(class|namespace|inherits|index)_.* FormData_pg_(class|namespace|index) RELKIND_MATVIEW TransactionIdIsCurrentTransactionId \
+    (Namespace|Inherits|Index|Attribute)RelationId RangeTblEntry RELKIND_VIEW get_default_partition_oid get_partition_parent \
+    (ClassOid|ClassNameNsp|NamespaceName|InheritsParent|InheritsRelidSeqno|IndexRelid|AttributeRelidName)IndexId \
+    Anum_pg_(class|namespace|inherits|index|attribute)_.* FormData_pg_(class|namespace|index|attribute) RELKIND_MATVIEW TransactionIdIsCurrentTransactionId \
     GetLatestSnapshot RegisterSnapshot UnregisterSnapshot GetHeapamTableAmRoutine ScanOptions HeapScanDescData \
     heap_beginscan heap_setscanlimits heap_getnext heap_endscan HEAP_NATTS_MASK HEAP_HASNULL \
     max_worker_processes RegisterBackgroundWorker BackgroundWorkerUnblockSignals BGWORKER_SHMEM_ACCESS BGW_NEVER_RESTART \
@@ -48,16 +49,16 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     ActivePortal TargetEntry GetActiveSnapshot XidInMVCCSnapshot InvalidateCatalogSnapshot ThereAreNoPriorRegisteredSnapshots \
     CacheRegisterSyscacheCallback SysCacheIdentifier GetSysCacheHashValue AcceptInvalidationMessages \
     GetTransactionSnapshot fmgr_info CreateStandaloneExprContext ReturnSetInfo GetAttributeByNum \
-    MyXactFlags XACT_FLAGS_ACCESSEDTEMPNAMESPACE get_rel_persistence \
+    PreCommit_on_commit_actions MyXactFlags XACT_FLAGS_ACCESSEDTEMPNAMESPACE get_rel_persistence \
     GetStartupBufferPinWaitBufId WaitEventClient GetPortalByName PortalDrop MaxBackends CheckPostmasterSignal SendPostmasterSignal \
     VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet \
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \
     pgstat_track_counts pgstat_get_xact_stack_level GetHeapamTableAmRoutine IsSubTransaction IsInTransactionBlock GetTopTransactionId \
-    planner_hook standard_planner PlanInvalItem lappend check_functions_in_node (query|expression)_tree_walker(_impl)? \
+    post_parse_analyze_hook planner_hook standard_planner PlanInvalItem lappend check_functions_in_node (query|expression)_tree_walker(_impl)? \
     debug_query_string disable_timeout QueryCancelPending \
     ActiveSnapshotSet func_volatile RangeVarGetRelidExtended RVROption find_all_inheritors get_rel_relkind \
-    CopyStmt NoLock RowExclusiveLock RELKIND_FOREIGN_TABLE RELKIND_PARTITIONED_TABLE \
+    RelationGetNumberOfBlocksInFork DiscardStmt CopyStmt NoLock RowExclusiveLock RELKIND_FOREIGN_TABLE RELKIND_PARTITIONED_TABLE \
     FirstNormalObjectId DefineCustomIntVariable IsTransactionOrTransactionBlock smgrGetPendingDeletes \
     ParseAbortRecord XLOG_XACT_ABORT XLOG_XACT_ABORT_PREPARED DEFAULTTABLESPACE_OID";
 

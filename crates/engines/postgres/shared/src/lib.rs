@@ -12,8 +12,10 @@
 
 #![deny(unsafe_code)]
 
+mod aliases;
 mod bell;
 mod call;
+mod hint;
 mod inheritance;
 mod keeper;
 mod lsn;
@@ -32,6 +34,7 @@ mod turns;
 
 pub use bell::Bell;
 pub use call::{Answer, Call};
+pub use hint::Hint;
 pub use inheritance::Inheritance;
 pub use keeper::Keeper;
 pub use lsn::{Lsn, PAGE_BYTES, SEGMENT_BYTES, SharedLsn};
@@ -48,4 +51,4 @@ pub use turns::Turns;
 pub const STORE_ROLE: &str = "synod_store";
 
 /// Raise this with any change to [`Memory`], [`Call`] or [`Inheritance`].
-pub const PROTOCOL: u32 = 6;
+pub const PROTOCOL: u32 = 7;

@@ -44,7 +44,7 @@ unsafe extern "C" fn on_access(
             work::note_function(function.may_write);
             if function.is_dblink {
                 // The other server commits by itself.
-                server::or_raise(work::before_early_effect());
+                server::or_raise(work::before_dblink());
             }
         }
     }
@@ -73,6 +73,7 @@ pub(super) unsafe fn users_function(oid: pg::Oid) -> Option<Function> {
 /// A statement other than a query or a change of rows is about to run. Can raise an error.
 pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
     note_if_uncounted();
+    server::or_raise(work::before_statement());
     // SAFETY: the node's tag says which structure it is.
     unsafe {
         let acts_early = || {
@@ -95,7 +96,10 @@ pub(super) unsafe fn before_utility(node: *mut pg::Node, is_clients_own: bool) {
                 _ => {}
             },
             pg::T_DropdbStmt => acts_early(),
-            pg::T_DiscardStmt if is_clients_own => work::note(Deed::Ends),
+            pg::T_DiscardStmt if is_clients_own => match (*node.cast::<pg::DiscardStmt>()).target {
+                pg::DISCARD_ALL => work::note(Deed::Ends),
+                _ => work::note(Deed::Discards),
+            },
             // Some pools pass a session on with this, and no `DISCARD`.
             pg::T_VariableSetStmt
                 if is_clients_own && (*node.cast::<pg::VariableSetStmt>()).kind == pg::VAR_RESET_ALL =>
@@ -136,6 +140,7 @@ unsafe fn may_write_abroad(copy: &pg::CopyStmt) -> bool {
 /// The executor is about to set `query` up.
 pub(super) unsafe fn before_query(query: &pg::QueryDesc, flags: c_int) {
     note_if_uncounted();
+    server::or_raise(work::before_statement());
     // SAFETY: the plan is alive, and a node's tag says which structure it is. A subplan that is not used is a null pointer.
     unsafe {
         let plan = &*query.plannedstmt;
@@ -148,9 +153,7 @@ pub(super) unsafe fn before_query(query: &pg::QueryDesc, flags: c_int) {
             return;
         }
         work::note(Deed::Writes);
-        if batch::is_possible() && !query.sourceText.is_null() {
-            batch::note_write(CStr::from_ptr(query.sourceText).to_bytes());
-        }
+        batch::note_write();
         let speculates = |node: *mut pg::Plan| {
             node.as_ref().is_some_and(|it| it.type_ == pg::T_ModifyTable)
                 && (*node.cast::<pg::ModifyTable>()).onConflictAction != pg::ONCONFLICT_NONE
@@ -274,4 +277,13 @@ pub fn returns_call() -> bool {
 pub fn runs_query() -> bool {
     // SAFETY: the active portal is alive.
     unsafe { pg::ActivePortal.as_ref().is_some_and(|it| it.strategy == pg::PORTAL_ONE_SELECT) }
+}
+
+/// Gives `read` the name of the statement that the client has bound to the unnamed portal, if there is one.
+pub fn with_bound_name<T>(read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+    // SAFETY: a portal that is found is alive, and so is its copy of the name. An unnamed statement has a null pointer.
+    unsafe {
+        let name = pg::GetPortalByName(c"".as_ptr()).as_ref()?.prepStmtName;
+        Some(read(if name.is_null() { b"" } else { CStr::from_ptr(name).to_bytes() }))
+    }
 }

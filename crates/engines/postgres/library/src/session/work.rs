@@ -18,6 +18,8 @@ thread_local! {
     static HAS_EARLY_EFFECT: Cell<bool> = const { Cell::new(false) };
     /// Whether it is no mere step before a payment.
     static IS_LAST_OF_ATTEMPT: Cell<bool> = const { Cell::new(false) };
+    static USES_DBLINK: Cell<bool> = const { Cell::new(false) };
+    static IS_RESET: Cell<bool> = const { Cell::new(false) };
     static IS_UNCOUNTED: Cell<bool> = const { Cell::new(false) };
     static HAS_SPECULATED: Cell<bool> = const { Cell::new(false) };
     /// How many rows it had changed after a `DISCARD`, if all of them until then were that statement's.
@@ -29,8 +31,10 @@ thread_local! {
 pub enum Deed {
     /// It is more than a read, though it may change no row.
     Writes,
-    /// It is the client's own `COMMIT`, `ROLLBACK`, `PREPARE TRANSACTION` or `DISCARD`.
+    /// It is the client's own `COMMIT`, `ROLLBACK`, `PREPARE TRANSACTION` or `DISCARD ALL`.
     Ends,
+    /// It is the client's own `DISCARD` of less. Without `RESET ALL` before it, that may be a step before a payment.
+    Discards,
     /// It has an effect on something other than this server's rows, as a notification has.
     OtherEffect,
     /// The server may not count the rows that it changes.
@@ -45,7 +49,10 @@ pub fn note(deed: Deed) {
             id::note_work();
             &SPENDS_ID
         }
-        Deed::Ends => {
+        Deed::Ends | Deed::Discards => {
+            if matches!(deed, Deed::Ends) || IS_RESET.get() {
+                former_ids::end_attempt_by_request();
+            }
             id::let_go();
             batch::end();
             &SPENDS_ID
@@ -60,6 +67,7 @@ pub fn note(deed: Deed) {
 
 /// The client resets its session, which spends any ID that it holds.
 pub fn note_reset() {
+    IS_RESET.set(true);
     SPENDS_ID.set(SPENDS_ID.get() || id::is_held());
 }
 
@@ -91,13 +99,25 @@ pub fn discard(run: impl FnOnce()) {
 }
 
 /// The transaction will take effect before its commit record is written, so any ID is made `unclear` first.
+/// A lookup then waits until the transaction or the request has ended.
 pub fn before_early_effect() -> Result<(), Refusal> {
     HAS_EARLY_EFFECT.set(true);
     id::make_unclear()?;
-    if server::is_in_block() { Ok(()) } else { before_own_commit() }
+    former_ids::before_effect()
 }
 
-/// The client's `COMMIT` begins, or a statement that needs none. Another server may commit before this one is asked.
+/// A function of `dblink` will be called.
+pub fn before_dblink() -> Result<(), Refusal> {
+    USES_DBLINK.set(true);
+    before_early_effect()
+}
+
+/// A statement begins. It may call `dblink` by an expression that an earlier one has set up.
+pub fn before_statement() -> Result<(), Refusal> {
+    if USES_DBLINK.get() { former_ids::before_effect() } else { Ok(()) }
+}
+
+/// The client's `COMMIT` begins. Another server may commit before this one is asked.
 pub fn before_own_commit() -> Result<(), Refusal> {
     if HAS_EARLY_EFFECT.get() { former_ids::before_effect() } else { Ok(()) }
 }
@@ -133,10 +153,10 @@ pub fn name(commits: bool) -> Result<(), Refusal> {
         return Ok(());
     }
     let doubtful = if HAS_SPECULATED.get() { in_pairs } else { 0 };
-    let is_whole = commits && !effects::is_between_steps() && !batch::is_likely();
+    let is_whole = commits && !effects::is_between_steps() && batch::is_whole();
     let is_scratch = effects::may_be_only_scratch();
     // Anything else may be only a check before the payment, or a part of it.
-    if !is_scratch && !batch::is_likely() && (changed > 0 || !CALLS_WRITER.get()) {
+    if changed > doubtful && !is_scratch && !batch::may_go_on() {
         IS_LAST_OF_ATTEMPT.set(true);
     }
     if id::is_held() { id::name_commit(changed > doubtful && is_whole && !is_scratch) } else { Ok(()) }
@@ -150,7 +170,9 @@ pub fn end(has_failed: bool) -> bool {
     if CALLS_WRITER.take() {
         id::cast_doubt();
     }
-    for flag in [&HAS_OTHER_EFFECT, &HAS_EARLY_EFFECT, &IS_UNCOUNTED, &HAS_SPECULATED] {
+    for flag in
+        [&HAS_OTHER_EFFECT, &HAS_EARLY_EFFECT, &USES_DBLINK, &IS_RESET, &IS_UNCOUNTED, &HAS_SPECULATED]
+    {
         flag.set(false);
     }
     DISCARDED.set(0);
