@@ -9,7 +9,7 @@
 **A failed attempt.** The outdated statement was marked as an `INSERT` as it failed, so that the server replaced it and ran the new one. An independent test of the fix got two wrong OKs from that, so it is undone:
 
 - The server answered a `DELETE ... RETURNING` without its columns, and the client took each row for the OK of a later request.
-- Under `LOCK TABLES`, through a view that was made since the preparation, a batch lost its first row. An `INSERT` takes that path with no help, and [still loses rows](../../tests/known-bugs/reprepared-insert-loses-its-rows.py).
+- Under `LOCK TABLES`, through a view that was made since the preparation, a batch lost its first row. An `INSERT` took that path with no help, which [has been mended](reprepared-insert-loses-its-rows.md).
 
 Turning `wsrep_on` off for that moment was weighed and dropped, since a mistake there would let a write miss the log.
 

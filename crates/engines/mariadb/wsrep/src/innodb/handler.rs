@@ -37,6 +37,8 @@ const READ_NO_INSERT: c_int = 5;
 const END_OF_FILE: c_int = 137;
 /// The client gets 1412 for this.
 const TABLE_HAS_CHANGED: c_int = 159;
+/// The server's `ER_NEED_REPREPARE`.
+const NEEDS_PREPARING: u32 = 1615;
 
 /// How an open table is read.
 #[derive(Clone, Copy, PartialEq)]
@@ -275,7 +277,9 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
         // SAFETY: see above.
         let (thread, own) =
             unsafe { (Thread::new(thread), || (subclass().own.start_statement)(table, thread, wanted)) };
-        if crate::schema::sequence_defaults::refuse_use(&thread, table) {
+        // The server goes on after it has found a locked view to be newer than the statement. A batch would use up its first row
+        // of values, and the rollback would spoil the commit of the statement that is then prepared anew.
+        if thread.error() == NEEDS_PREPARING || crate::schema::sequence_defaults::refuse_use(&thread, table) {
             return FAILED;
         }
         let is_plain =

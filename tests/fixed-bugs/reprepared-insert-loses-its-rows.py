@@ -2,8 +2,12 @@
 
 A migration has renamed the table, and left a view under the old name, since the statement was prepared.
 Expected: an error, or every row. Seen: OK, and no row. With `control` it is prepared after the migration.
-It is played on request.
+In the case `manual` autocommit is off, and only the first row was lost.
+
+More cases: manual
 """
+
+import sys
 
 from lib import ACCOUNTS, CONTROL, Cluster, need, verdict
 from wire import Wire, error_of
@@ -16,6 +20,7 @@ cluster.sql(ACCOUNTS)
 client = Wire(cluster.port)
 statement = client.prepare(INSERT)
 cluster.sql("RENAME TABLE account TO wallet", "CREATE VIEW account AS SELECT * FROM wallet")
+client.query(f"SET autocommit = {int('manual' not in sys.argv)}")
 need(not error_of(client.query("LOCK TABLES account WRITE")), "the table cannot be locked")
 answer = client.batch(INSERT if CONTROL else statement, [(30, 1), (30, 2), (30, 3)])
 error = error_of(client.query("UNLOCK TABLES")) or error_of(answer)
