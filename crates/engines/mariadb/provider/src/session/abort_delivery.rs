@@ -118,6 +118,10 @@ impl Local {
         let is_prepared_end = ends_request && self.request.prepared_end.is_some();
         if self.is_cut_off && (is_given_up || is_prepared_end || is_end(thread)) {
             self.is_cut_off = false;
+            // This may also be the start of a retry, so it is not refused. But the program's OK would prove nothing.
+            if !failed && thread.is_run_by_program() && !thread.is_rolling_back() {
+                self.request.overlooked_abort = self.request.aborted_statement;
+            }
             if self.is_in_transaction && thread.has_written() {
                 thread.deny_transaction();
             }
@@ -168,11 +172,12 @@ pub fn report_abort(thread: &Thread) {
     });
 }
 
-/// Whether the current statement, which has succeeded, is a program that has handled an abort and has not ended the transaction.
+/// Whether the current statement, which has succeeded, is a program that has handled an abort and has sent no `ROLLBACK`.
 /// Its caller would take the work for done, and could commit in ways that look like the start of a retry, such as `BEGIN`.
 pub(super) fn has_hidden_abort(thread: &Thread) -> bool {
     with(thread, |local| {
-        local.is_cut_off && local.request.aborted_statement.is_some_and(|it| it >= thread.statement())
+        let open = local.request.aborted_statement.filter(|_| local.is_cut_off);
+        open.max(local.request.overlooked_abort).is_some_and(|it| it >= thread.statement())
     })
 }
 

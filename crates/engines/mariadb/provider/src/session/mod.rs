@@ -106,6 +106,8 @@ struct Request {
     has_lost_programs_transaction: bool,
     /// The last of its statements in which Synod has aborted the transaction. Those around that one have lower numbers.
     aborted_statement: Option<u64>,
+    /// The last such statement after which a program has ended that transaction as if it had committed it.
+    overlooked_abort: Option<u64>,
     /// A part of its answer has come to the gate.
     has_sent: bool,
     /// It has run as far as a table, so it could lose its transaction on a stock server too.

@@ -5,10 +5,9 @@ A column is added to the accounts while the note waits for a row.
 
 Expected: 1213, as when the note is a procedure of its own: one "that handles such an abort must send `ROLLBACK` itself.
 Otherwise its `CALL` gets 1213". Seen: OK, and no payment. The control has no schema change.
-In the case `begin` it commits by beginning its next transaction.
-It is played on request.
+In the case `begin` it commits by beginning its next transaction, and in `more` that one has a write.
 
-More cases: begin
+More cases: begin, more
 """
 
 import sys
@@ -20,6 +19,8 @@ NOTE = "UPDATE note SET seen = seen + 1"
 opening, end = "SET autocommit = 0", "SET autocommit = 1"
 if "begin" in sys.argv:
     opening, end = "START TRANSACTION", "START TRANSACTION; COMMIT"
+if "more" in sys.argv:
+    opening, end = "START TRANSACTION", "START TRANSACTION; INSERT note VALUES (2, 0); COMMIT"
 
 cluster = Cluster().create("--lease", "3s", members=1)
 cluster.sql(
