@@ -7,6 +7,6 @@
 **Cause.** Only listed errors of a preparation spend the ID, since drivers send the text after some others. The lists were too short.
 
 **Fix.** Both lists now have 1111, 1193, 1367 and 1582. On MariaDB an error in no list makes the ID [doubtful](read-spends-an-id.md), so a later commit under it reads `unclear`.
-The row store has no such outcome, and still relies on its list.
+The row store [does the same](timed-out-preparation-keeps-its-id.md) since.
 
 **Tests.** The script of this name and `no-id-misleads` in `tests/fixed-bugs`, and the row store's tests of IDs.

@@ -242,6 +242,9 @@ impl Session {
     /// Applies the consequences of an error that kept a statement from being parsed.
     fn fail_unparsed(&mut self, error: &Error, is_begin: bool) {
         self.fail(error, if is_begin { AtRisk::Begin } else { self.at_risk() });
+        if error.ends_transaction() {
+            self.note_possible_write();
+        }
     }
 
     async fn run_each(

@@ -14,6 +14,8 @@ use crate::{Column, Sink, Value, plan};
 /// The errors for a statement that would fail as text too, whatever its values. After any other, a driver may send
 /// that text and succeed.
 const UNSOUND: [u16; 9] = [1046, 1054, 1110, 1111, 1136, 1146, 1193, 1367, 1582];
+/// Those after which drivers do send it: of syntax, and the limits of prepared statements.
+const NOT_PREPARABLE: [u16; 4] = [1064, 1295, 1390, 1461];
 
 self_cell::self_cell! {
     /// A statement together with the text that it borrows from.
@@ -50,15 +52,23 @@ impl Prepared {
 impl Session {
     /// Parses `sql` and checks it against the schema.
     pub async fn prepare(&mut self, sql: &[u8]) -> Result<Prepared> {
-        self.serve_other(sql, async |session| session.parse_and_check(sql).await).await
+        let mut may_write = true;
+        let prepared =
+            self.serve_other(sql, async |session| session.parse_and_check(sql, &mut may_write).await).await;
+        if may_write && prepared.as_ref().is_err_and(|error| !NOT_PREPARABLE.contains(&error.code)) {
+            self.note_possible_write();
+        }
+        prepared
     }
 
-    async fn parse_and_check(&mut self, sql: &[u8]) -> Result<Prepared> {
+    /// Clears `may_write` as soon as it knows better.
+    async fn parse_and_check(&mut self, sql: &[u8], may_write: &mut bool) -> Result<Prepared> {
         let (mut parameters, mut is_write) = (0, false);
         let parse = || {
             // Strings with escapes are held twice.
             work::allocate(2 * sql.len())?;
             is_write = Parser::new(sql).is_at_write();
+            *may_write = is_write;
             Parsed::try_new(sql.into(), |text| {
                 let (statement, count) = Parser::prepared(text)?;
                 parameters = count;

@@ -220,6 +220,13 @@ impl Session {
         }
     }
 
+    /// A request has failed before it could run. It may have been a payment, or its client may be about to send that in another way.
+    pub(super) fn note_possible_write(&mut self) {
+        if matches!(self.state, State::Idle) {
+            self.reservation.iter_mut().for_each(Reservation::cast_doubt);
+        }
+    }
+
     pub(super) fn spend_id(&mut self) {
         self.notice_fence();
         self.reservation = None;

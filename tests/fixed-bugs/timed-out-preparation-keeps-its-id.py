@@ -2,7 +2,6 @@
 
 Expected: `aborted`, and a new ID for the next payment (transaction-ids.md, "One ID, one attempt").
 Happens: after 3024 and a `ROLLBACK` the same ID is given again. In the control the preparation fails for an unknown column.
-It is played on request.
 """
 
 from lib import ACCOUNTS, CONTROL, PORT, Cluster, need, verdict
