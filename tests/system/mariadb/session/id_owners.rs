@@ -287,11 +287,7 @@ async fn no_later_transaction_commits_under_the_id_of_a_calls_failed_one() {
         ("ID | CALL p()", "SELECT NEXTVAL(s) INTO @n; PAY", "0 unclear 1"),
         ("ID | CALL p()", "UPDATE t SET n = swallow()", "0 committed 2"),
         ("ID | UPDATE t SET n = swallow()", "DO 0", "0 committed 2"),
-        (
-            "MANUAL | ID | CALL p()",
-            "SELECT n INTO @n FROM t; START TRANSACTION; PAY; COMMIT",
-            "0 committed 1",
-        ),
+        ("MANUAL | ID | CALL p()", "SELECT n INTO @n FROM t; START TRANSACTION; PAY; COMMIT", "0 unclear 1"),
         ("MANUAL | ID | CALL p() | COMMIT", "FAIL; DECLINE; PAY", "0 committed 1"),
     ] {
         let spell = |text: &str| {

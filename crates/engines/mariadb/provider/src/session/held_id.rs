@@ -49,8 +49,8 @@ pub struct HeldId {
     could_transaction_write: bool,
     /// Whether that statement has entered a stored program.
     has_run_program: bool,
-    /// Whether that program has used a table with `autocommit`.
-    has_program_looked: bool,
+    /// [How many transactions had ended](Thread::transactions_ended) when that program, or an argument of its call, first used a table.
+    first_look: Option<u64>,
     /// Whether it has gone on from that to another transaction.
     is_after_look: bool,
     /// Whether the client's current statement has asked for it.
@@ -200,9 +200,15 @@ impl HeldId {
         let is_over = || thread.is_autocommitting() && !thread.is_transaction_running();
         self.is_outlived |=
             self.has_lost_work && self.is_for_whole_statement && self.has_run_program && is_over();
-        // That transaction may have been the look at a balance that declines the payment, and the next only a note of that.
-        self.is_after_look |=
-            self.has_program_looked && self.is_for_whole_statement && thread.is_run_by_program() && is_over();
+        self.watch_for_look(thread);
+    }
+
+    /// A program's first transaction may have been the look at a balance that declines the payment, and the next only a note of that.
+    fn watch_for_look(&mut self, thread: &Thread) {
+        self.is_after_look |= self.is_for_whole_statement
+            && !self.is_outlived
+            && thread.is_run_by_program()
+            && self.first_look.is_some_and(|it| it != thread.transactions_ended());
     }
 
     /// Must come before anything else is noted, since a stored program may be about to end the client's transaction.
@@ -307,7 +313,10 @@ impl HeldId {
     }
 
     pub fn use_table(&mut self, thread: &Thread) {
-        self.has_program_looked |= thread.is_run_by_program() && thread.is_autocommitting();
+        self.watch_for_look(thread);
+        if thread.is_run_by_program() || thread.is_calling() {
+            self.first_look.get_or_insert(thread.transactions_ended());
+        }
         self.has_used_table = true;
     }
 
@@ -412,7 +421,7 @@ impl HeldId {
         let (may_go_on, may_be_step) =
             (self.may_client_go_on(), self.may_come_before_payment(ending.has_failed));
         (self.could_write, self.could_transaction_write) = (false, false);
-        self.has_program_looked = false;
+        self.first_look = None;
         if std::mem::take(&mut self.is_after_look) && self.is_open() {
             self.cast_doubt();
         }

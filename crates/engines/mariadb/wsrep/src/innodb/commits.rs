@@ -3,6 +3,7 @@
 //! Whenever InnoDB rolls back, the write set is cut back too, so that it has rows and nothing else. And a commit of changes that
 //! the provider has not seen is stopped.
 
+use std::cell::Cell;
 use std::ffi::c_int;
 
 use crate::innodb::chosen;
@@ -16,6 +17,17 @@ use crate::sys::engines::{FAILED, innodb};
 use crate::sys::process::guarded;
 use crate::workarounds::skip_locked;
 use crate::{Event, Thread};
+
+thread_local! {
+    static ENDED: Cell<u64> = const { Cell::new(0) };
+}
+
+impl Thread {
+    /// A number that grows whenever InnoDB commits or rolls back a whole transaction of this thread's, even one that has only read.
+    pub fn transactions_ended(&self) -> u64 {
+        ENDED.get()
+    }
+}
 
 /// Puts this module between the server and those two engines.
 pub(crate) fn install(innodb: &mut StorageEngine, binlog: &mut StorageEngine) {
@@ -42,6 +54,7 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
         crate::innodb::snapshot::note_end(&Thread::new(thread), is_whole);
         let own = |is_whole| innodb().commit.expect("it was checked")(engine, thread, is_whole);
         let finish = |is_whole| {
+            ENDED.set(ENDED.get() + 1);
             let error = chosen::commit(&Thread::new(thread), || own(is_whole));
             if IS_UNREPORTED.take() {
                 tell(&Thread::new(thread), Event::Committed);
@@ -109,6 +122,7 @@ unsafe extern "C" fn roll_back(engine: *mut StorageEngine, thread: Opaque, is_wh
             let had_work = has_changed || TRANSACTION.with_borrow(|it| it.has_run_statement);
             tell(&session.thread, Event::RolledBack { had_work });
         }
+        ENDED.set(ENDED.get() + u64::from(is_over));
         session.forget();
         if let Some(cache) = Cache::of(&session.thread) {
             cache.truncate(0);

@@ -2,7 +2,6 @@
 
 The function reads the balance and debits it. With autocommit both are one transaction, which commits.
 Expected: `committed`. Seen: `unclear`. With `control` the procedure calls the function by `DO`.
-It is played on request.
 
 More cases: if
 """

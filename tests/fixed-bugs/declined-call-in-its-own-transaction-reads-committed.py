@@ -3,7 +3,6 @@
 The procedure begins, locks the balance, finds it too low, commits to let the lock go, and notes the refusal.
 Expected: `unclear`, since `committed` speaks for "the first of the call's [transactions] that used a table". Seen: `committed`.
 With `control` it rolls back. It may also begin anew, use `autocommit`, or get the balance as an argument.
-It is played on request.
 
 More cases: begin, autocommit, argument
 """
