@@ -18,8 +18,10 @@ use libc::AT_FDCWD;
 use synod_segments::reclaim;
 
 use crate::files::{next, unread};
+use crate::innodb::replaced;
+use crate::server::provider::has_provider;
 use crate::sys::abi::Opaque;
-use crate::sys::process::exit;
+use crate::sys::process::{exit, guarded};
 use crate::sys::symbols::{PREPARE_SHUTDOWN, address};
 
 const SCHEMA_CHANGE_LOG: &CStr = c"./ddl_recovery.log";
@@ -84,6 +86,9 @@ unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
     unsafe {
         let result = next::RENAME(from, to);
         if result == 0 {
+            if has_provider() {
+                guarded(|| replaced::note_file(CStr::from_ptr(to)));
+            }
             let [source, target] = [from, to].map(|path| folder_of(CStr::from_ptr(path)));
             sync(target);
             if source != target {

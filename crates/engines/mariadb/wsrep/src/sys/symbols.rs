@@ -119,6 +119,7 @@ symbols! {
     usable_keys = "_ZN11TABLE_SHARE14usable_indexesEP3THD": unsafe extern "C" fn(Opaque, Opaque) -> u64,
     table_cache_size = "tc_size": &'static AtomicU64,
     release_table = "_ZN7handler10unbind_psiEv": unsafe extern "C" fn(Opaque),
+    filename_to_tablename = "_Z21filename_to_tablenamePKcPcmb": unsafe extern "C" fn(*const u8, *mut u8, usize, bool) -> c_uint,
     tablename_to_filename = "_Z21tablename_to_filenamePKcPcm": unsafe extern "C" fn(*const u8, *mut u8, usize) -> c_uint,
     thd_get_ha_data: unsafe extern "C" fn(Opaque, Opaque) -> Opaque,
     binlog_hton: &'static AtomicPtr<c_void>,
