@@ -168,6 +168,14 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         session.undo_to(before);
         return FAILED;
     }
+    if error == 0
+        // SAFETY: the caller vouches for the records.
+        && let Some((code, why)) = unsafe { crate::innodb::history::check_overlap(&session.thread, table, change) }
+    {
+        session.undo_to(before);
+        session.thread.raise(code, why);
+        return FAILED;
+    }
     if error == 0 && session.thread.isolation() < Isolation::RepeatableRead {
         // SAFETY: the caller vouches for the handler and the records.
         let error = unsafe { check_hashed_keys(handler, table, change) };

@@ -83,6 +83,18 @@ impl Footprint {
     }
 }
 
+/// The hash by which a footprint knows the row in `record`, if it has one.
+///
+/// # Safety
+/// As for [`primary_key`].
+pub(crate) unsafe fn name_of_row(table: Opaque, record: Opaque) -> Option<u64> {
+    // SAFETY: the caller vouches for them.
+    unsafe {
+        let seed = xxh3_64(Fields::get()?.name(table)?);
+        Some(xxh3_64_with_seed(primary_key(table, record, &mut [0; MAX_KEY_BYTES])?, seed))
+    }
+}
+
 /// The primary key of `record`, in the form in which the server searches for one.
 ///
 /// # Safety

@@ -3,12 +3,15 @@
 //! The server ends a row's version at the time of the statement. Unless that lies after the version's start, it drops the version
 //! without a word. That happens after a primary whose clock was ahead, and when a statement waits for a row that a later one
 //! changes. In the second case the statement [gets a later time](note_read). Any change that is still too early is
-//! [refused](refusal).
+//! [refused](refusal). So is a new version that [begins before](check_overlap) the last one with its key has ended.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::Mutex;
 
 use crate::Thread;
 use crate::innodb::changing::Change;
+use crate::innodb::footprint::name_of_row;
 use crate::session::clock;
 use crate::sys::abi::Opaque;
 use crate::sys::layout::{FIELD_FLAGS, FIELD_TABLE, FIELD_VALUE, TABLE_COLUMNS, TABLE_RECORDS, field};
@@ -21,6 +24,11 @@ const FOR_EVER: u64 = (1 << 31) * clock::MILLION - 1;
 
 const TIMED_OUT: u32 = 1205;
 const NOT_SUPPORTED: u32 = 1235;
+
+/// When each key was last given up, by its [row's name](name_of_row). The first map has the later ones.
+static FREED: Mutex<[BTreeMap<u64, u64>; 2]> = Mutex::new([BTreeMap::new(), BTreeMap::new()]);
+/// At least this many are remembered.
+const MIN_FREED: usize = 1 << 17;
 
 thread_local! {
     /// A statement, and the tables that it has found to have no versions. It keeps them open until it ends.
@@ -126,6 +134,43 @@ pub(crate) unsafe fn refusal(thread: &Thread, table: Opaque, change: Change) -> 
         );
         (TIMED_OUT, why)
     })
+}
+
+/// InnoDB has made this change, perhaps after a wait for its key. Gives the error and the message if it must be undone, since
+/// another row still had that key at the time from which the new one is dated.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's, and the change's records its own.
+pub(crate) unsafe fn check_overlap(
+    thread: &Thread,
+    table: Opaque,
+    change: Change,
+) -> Option<(u32, &'static str)> {
+    // SAFETY: the caller vouches for them.
+    let current = |record| unsafe {
+        let start = start_of(thread, table, record)?;
+        (time_in(table, record, ROW_END)? >= FOR_EVER).then(|| Some((name_of_row(table, record)?, start)))?
+    };
+    let (old, new) = match change {
+        Change::Insert(new) => (None, current(new)),
+        Change::Update { old, new } => (current(old), current(new)),
+        Change::Delete(old) => (current(old), None),
+    };
+    if old.map(|it| it.0) == new.map(|it| it.0) {
+        return None;
+    }
+    let mut freed = FREED.lock().expect("a panic ends the process");
+    let is_early =
+        new.is_some_and(|(row, start)| freed.iter().any(|it| it.get(&row).is_some_and(|&end| start < end)));
+    if is_early && !clock::is_fixed(thread) && !thread.is_replaying_rows() {
+        let why = "a row with this key was deleted after the statement began, so their versions would overlap; roll back and try again";
+        return Some((TIMED_OUT, why));
+    }
+    if freed[0].len() >= MIN_FREED {
+        freed[1] = std::mem::take(&mut freed[0]);
+    }
+    freed[0].extend(old.map(|(row, _)| (row, clock::now_of(thread).min(clock::time_of_day()))));
+    None
 }
 
 /// InnoDB has made this change.

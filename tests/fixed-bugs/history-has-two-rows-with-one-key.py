@@ -4,8 +4,12 @@ An insert waits for another transaction's lock on its key. That one then deletes
 
 Expected: one row for the key at any moment, or an error for the insert, as an `UPDATE` or a `REPLACE` would get.
 Seen: the new row is dated before the end of the old. In the control the insert is sent after the deletion.
+With `update` another row is given the key.
+
+More cases: update
 """
 
+import sys
 import threading
 import time
 
@@ -13,11 +17,13 @@ from lib import CONTROL, Cluster, must, run, verdict
 
 cluster = Cluster().create("--lease", "3s")
 cluster.sql(
-    "CREATE TABLE account (id INT PRIMARY KEY, balance INT) WITH SYSTEM VERSIONING", "INSERT account VALUES (1, 100)"
+    "CREATE TABLE account (id INT PRIMARY KEY, balance INT) WITH SYSTEM VERSIONING",
+    "INSERT account VALUES (1, 100), (2, 70)",
 )
+TAKE = "UPDATE account SET id = 1 WHERE id = 2" if "update" in sys.argv else "INSERT account VALUES (1, 70)"
 deleter, inserter = cluster.connect(), cluster.connect()
 must(deleter, "BEGIN", "SELECT * FROM account WHERE id = 1 FOR UPDATE")
-insert = threading.Thread(target=lambda: print("the insert:", run(inserter, "INSERT account VALUES (1, 70)")))
+insert = threading.Thread(target=lambda: print("the insert:", run(inserter, TAKE)))
 if not CONTROL:
     insert.start()
 time.sleep(2)
@@ -26,5 +32,5 @@ print("the deletion:", run(deleter, "DELETE FROM account WHERE id = 1; COMMIT"))
 if CONTROL:
     insert.start()
 insert.join()
-rows = cluster.sql(f"SELECT * FROM account FOR SYSTEM_TIME AS OF '{moment}'")
+rows = cluster.sql(f"SELECT * FROM account FOR SYSTEM_TIME AS OF '{moment}' WHERE id = 1")
 verdict(len(rows) > 1, f"at that moment the table had {rows}")
