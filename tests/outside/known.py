@@ -9,11 +9,6 @@ from pathlib import Path
 README = Path(__file__).resolve().parents[2] / "README.md"
 ISSUES = [  # the engines, the finding, and words of the known issue
     ("mariadb postgres", "the I/O error of a failing disk", "A failing disk gives clients the server's own errors"),
-    (
-        "mariadb",
-        "a session (lasted|went) from recovering to (replica|primary)$",
-        "recovering-session-outlives-its-role",
-    ),
     ("mariadb postgres", r"aborted, but reads unclear \(declined function\)", "a payment that a function declines"),
     ("postgres", r"aborted, but reads unclear \((guarded|declined alone)\)", "postgres-declined-payment-reads-unclear"),
     ("rowstore mariadb postgres", "has just been replaced", "late-answers-make-two-members-pass-as-primary"),

@@ -27,8 +27,13 @@ async fn a_member_names_no_role_before_the_server_is_ready() {
 
     shim.set(Process::Store(replica), Knob::MessageDelayMs, 300).unwrap();
     cluster.spawn(log(replica));
-    eventually("a role", async || {
-        (ask(&mut session, "SELECT synod_role()").await == "replica").then_some(())
+    let mut session = eventually("a role", async || {
+        let mut session = Connection::open(&login).await.ok()?;
+        if session.scalar("SELECT synod_role()").await.ok()?.to_string() == "replica" {
+            return Some(session);
+        }
+        // The server would print a slow warning for each session that is dropped.
+        session.close().await.ok().and(None)
     })
     .await;
     assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "0");

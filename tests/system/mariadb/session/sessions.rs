@@ -120,7 +120,7 @@ async fn show_is_a_strong_read_unless_it_is_about_the_server_itself() {
 }
 
 #[tokio::test]
-async fn a_session_that_was_opened_during_recovery_ends_with_the_role_that_follows() {
+async fn a_session_that_was_opened_during_recovery_ends_with_that_or_if_unused_with_the_role_that_follows() {
     let cluster = mariadb(3).start().await;
     let member = cluster.others(cluster.primary().await)[0];
     cluster.kill_member(member);
@@ -128,11 +128,13 @@ async fn a_session_that_was_opened_during_recovery_ends_with_the_role_that_follo
     let mut session =
         eventually("a session", async || Connection::open(&cluster.options(member)).await.ok()).await;
     assert_eq!(ask(&mut session, "SELECT synod_role()").await, "recovering");
+    let mut unused = Connection::open(&cluster.options(member)).await.unwrap();
     cluster.restart(log(member)).await;
-    wait_until("a role", async || ask(&mut session, "SELECT synod_role()").await == "replica").await;
+    session.closed().await;
     cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut unused, "SELECT synod_role()").await, "replica");
     cluster.synod(&format!("switchover --to {member}")).await.ok();
-    wait_until("the session to end", async || session.query("SELECT synod_role()").await.is_err()).await;
+    wait_until("the session to end", async || unused.query("SELECT synod_role()").await.is_err()).await;
 }
 
 /// The call has committed, so its session is not closed until it is answered.

@@ -227,6 +227,7 @@ async fn follow_roles(provider: &ProviderState, runtime: &Runtime<MariaDb>) {
             provider.server.set_ready();
             provider.is_ready.store(true, SeqCst);
         }
+        provider.sql_thread.wake();
         admission.ended().await;
         provider.sql_thread.wake();
     }

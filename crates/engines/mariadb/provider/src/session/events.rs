@@ -104,6 +104,13 @@ fn begin_statement(provider: &ProviderState, thread: &Thread) {
         if !local.session.is_busy() {
             local.show_doubt(true);
         }
+        let session = &local.session;
+        if session.is_remote
+            && session.admission.get().is_none()
+            && session.admission(&provider.standing).is_err()
+        {
+            session.has_seen_recovery.store(true, SeqCst);
+        }
         local.id.begin_statement(thread);
         local.program.begin_statement(thread);
         if thread.is_nested() {

@@ -230,7 +230,9 @@ impl Local {
 
     /// Whether it may run nothing more, and is to be closed once it has had its answer.
     pub fn is_dismissed(&self) -> bool {
-        self.is_astray || self.probation.as_ref().is_some_and(Probation::has_failed)
+        self.is_astray
+            || self.session.has_outlived_recovery()
+            || self.probation.as_ref().is_some_and(Probation::has_failed)
     }
 
     pub fn is_confirmed_later(&self) -> bool {

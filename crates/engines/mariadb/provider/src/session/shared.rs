@@ -26,6 +26,8 @@ pub struct Session {
     pub(super) admission: OnceLock<Admission<MariaDb>>,
     /// It is remote, and is no longer waiting for this member's promotion.
     pub(super) wants_role: AtomicBool,
+    /// It has begun a statement while the member had no role, so its client may take the member to be recovering.
+    pub(super) has_seen_recovery: AtomicBool,
     is_fenced: AtomicBool,
     /// The number of its latest doubtful ID, or 0, while it does work that may be another client's. A lookup waits for that.
     spared: AtomicU64,
@@ -51,6 +53,7 @@ impl Session {
             is_remote: thread.is_remote(),
             admission: OnceLock::new(),
             wants_role: false.into(),
+            has_seen_recovery: false.into(),
             is_fenced: false.into(),
             spared: 0.into(),
             holds_locks: false.into(),
@@ -130,9 +133,17 @@ impl Session {
         self.is_owed_answer.store(true, SeqCst);
     }
 
+    /// Whether it has seen the member recover, and that is over.
+    pub(super) fn has_outlived_recovery(&self) -> bool {
+        self.has_seen_recovery.load(SeqCst) && self.admission.get().is_some()
+    }
+
     /// Whether it must be closed.
     pub fn is_over(&self) -> bool {
-        self.is_fenced() || self.is_evicted() || self.admission.get().is_some_and(Admission::is_over)
+        self.is_fenced()
+            || self.is_evicted()
+            || self.has_outlived_recovery()
+            || self.admission.get().is_some_and(Admission::is_over)
     }
 }
 
@@ -146,6 +157,7 @@ impl Sessions {
     }
 
     /// Gives the role that has just begun to the sessions that were opened while there was none, so that they end with it.
+    /// Those that have seen the recovery end now.
     pub fn admit(&self, admission: &Admission<MariaDb>) {
         for session in self.matching(|session| session.wants_role.load(SeqCst)) {
             session.admission.get_or_init(|| admission.clone());

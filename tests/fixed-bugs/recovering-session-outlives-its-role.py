@@ -5,7 +5,6 @@ A replica restarts while no majority can be reached. A client logs in, hears `re
 Expected: the session is closed, as using/mariadb.md says.
 Happens: it goes on, and says `replica` or `primary`.
 The control logs in once the member serves.
-It is played on request.
 """
 
 from lib import *
