@@ -43,6 +43,7 @@ pub mod status {
     pub const AUTOCOMMIT: u16 = 1 << 1;
     pub const MORE_RESULTS: u16 = 1 << 3;
     pub const CURSOR_EXISTS: u16 = 1 << 6;
+    pub const WAS_SLOW: u16 = 1 << 11;
     pub const IN_TRANS_READ_ONLY: u16 = 1 << 13;
     pub const SESSION_STATE_CHANGED: u16 = 1 << 14;
 }

@@ -43,10 +43,19 @@ impl Greeting {
 
     /// Whether a payload's status says that the session will only read. A MariaDB member says so unless it is the primary.
     pub fn is_read_only(payload: &[u8]) -> bool {
+        Self::has_flag(payload, status::IN_TRANS_READ_ONLY)
+    }
+
+    /// Whether it says that a MariaDB member could not catch up, and so may judge the login by older accounts.
+    pub fn is_behind(payload: &[u8]) -> bool {
+        Self::has_flag(payload, status::WAS_SLOW)
+    }
+
+    fn has_flag(payload: &[u8], flag: u16) -> bool {
         let mut reader = Reader(payload);
         reader.terminated();
         let flags = reader.take(16).and_then(|_| reader.array()).map(u16::from_le_bytes);
-        flags.is_ok_and(|flags| flags & status::IN_TRANS_READ_ONLY != 0)
+        flags.is_ok_and(|flags| flags & flag != 0)
     }
 
     /// Appends the payload.

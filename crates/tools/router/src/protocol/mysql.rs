@@ -21,7 +21,8 @@ impl Protocol for MySql {
     }
 
     async fn probe_replica(&self, store: TcpStream) -> Option<(TcpStream, Vec<u8>)> {
-        read_greeting(store, |greeting| Greeting::decode(greeting).is_ok()).await
+        read_greeting(store, |greeting| Greeting::decode(greeting).is_ok() && !Greeting::is_behind(greeting))
+            .await
     }
 
     fn ask_for_strong_reads(&self, request: &mut [u8]) {

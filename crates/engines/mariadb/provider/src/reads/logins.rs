@@ -2,6 +2,7 @@
 //!
 //! It catches up before it greets. But a member without a majority must still let its operator in. So if that takes too long, the
 //! login goes ahead *on probation*, and its session ends if such a statement turns out to have come before it.
+//! Its greeting says so, and the readers' port then passes over the member.
 
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -74,21 +75,23 @@ fn may_concern(statement: &[u8], name: &str) -> bool {
         || name.split(|it: char| !it.is_ascii_alphanumeric()).all(|it| it.is_empty() || has(it))
 }
 
-/// A member other than the primary is about to greet a client, or to let it change its user.
-pub fn catch_up(provider: &ProviderState, thread: &Thread) {
+/// A member other than the primary is about to greet a client, or to let it change its user. Returns whether it has caught up.
+pub fn catch_up(provider: &ProviderState, thread: &Thread) -> bool {
     // For a change of user, the server has looked the account up already.
     let earlier = thread.is_changing_user().then(|| watch(thread.user()));
     let round = provider.rounds.join();
+    let mut has_caught_up = false;
     if let Some(runtime) = provider.standing.runtime()
         && let Ok(admission) = runtime.admit()
         && admission.primary().is_none()
     {
         let limit = if runtime.is_current() { WAIT } else { SHORT_WAIT };
         let give_up = || thread.has_lost_client().then(ClientError::interrupted);
-        let _ = reads::wait_for_round(provider, &admission, &round, limit, give_up);
+        has_caught_up = reads::wait_for_round(provider, &admission, &round, limit, give_up).is_ok();
     }
     let later = NEXT_CHANGE.lock().get_or_insert_default().clone();
     let probation =
         Probation { round, next_change: earlier.filter(|it| it.get().is_some()).unwrap_or(later) };
     session::with(thread, |local| local.probation = Some(probation));
+    has_caught_up
 }

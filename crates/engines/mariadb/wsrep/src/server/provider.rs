@@ -241,8 +241,8 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// The server is about to write the OK with which a request ends. An error that this raises takes its place.
     fn before_last_ok(&self, thread: &Thread);
 
-    /// A client that came over TCP is about to be greeted. Returns whether its session will be a primary's.
-    fn greet(&self, thread: &Thread) -> bool;
+    /// A client that came over TCP is about to be greeted. Returns the flags to add to the status in its greeting.
+    fn greet(&self, thread: &Thread) -> u16;
 
     /// A client that came over TCP has given a password, which `is_right` or not. It has no answer until this returns.
     fn check_login(&self, thread: &Thread, is_right: bool) -> Result<(), Refusal>;
@@ -265,7 +265,7 @@ pub(crate) struct Calls {
     pub awaits_end: fn(&Thread) -> bool,
     pub before_last_ok: fn(&Thread),
     pub may_send: fn(&Thread, bool) -> bool,
-    pub greet: fn(&Thread) -> bool,
+    pub greet: fn(&Thread) -> u16,
     pub check_login: fn(&Thread, bool) -> Result<(), Refusal>,
 }
 

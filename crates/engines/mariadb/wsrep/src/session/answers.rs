@@ -43,6 +43,7 @@ thread_local! {
     static JUDGED_BYTES: Cell<usize> = const { Cell::new(0) };
     /// The packet to send in place of the answer that is being judged.
     static STAND_IN: Cell<Option<Vec<u8>>> = const { Cell::new(None) };
+    static GREETING_FLAGS: Cell<u16> = const { Cell::new(0) };
     /// What a [`Progress`] has shown during and after the statement of [`prove_progress`].
     static PROBED: Cell<Option<[bool; 2]>> = const { Cell::new(None) };
 }
@@ -73,25 +74,27 @@ unsafe fn replace_function(transport: Opaque, old: Write, new: Write) -> bool {
     }
 }
 
-/// Has the greeting, which must be the next thing that is written, carry `SERVER_STATUS_IN_TRANS_READONLY`.
+/// Has the greeting, which must be the next thing that is written, carry these flags in its status.
 ///
 /// # Safety
 /// `transport` must be the `Vio` of this thread's session.
-pub(crate) unsafe fn greet_as_read_only(transport: Opaque) {
+pub(crate) unsafe fn greet_with(transport: Opaque, flags: u16) {
+    GREETING_FLAGS.set(flags);
     // SAFETY: the caller vouches for it.
     unsafe { replace_function(transport, symbols().vio_write, write_greeting) };
 }
 
 unsafe extern "C" fn write_greeting(transport: Opaque, bytes: *const u8, length: usize) -> isize {
     const HEADER_BYTES: usize = 4;
-    /// From the end of the version to the second byte of the status, and the bit in that.
-    const FLAG: (usize, u8) = (18, 1 << 5);
+    /// From the end of the version to the status.
+    const STATUS: usize = 17;
     // SAFETY: the server's arguments are passed on, with a copy of its bytes.
     guarded(|| unsafe {
         replace_function(transport, write_greeting, symbols().vio_write);
         let mut packet = crate::sys::abi::slice(bytes, length).to_vec();
         let version_end = (HEADER_BYTES..length).find(|&at| packet[at] == 0);
-        version_end.and_then(|end| packet.get_mut(end + FLAG.0)).into_iter().for_each(|it| *it |= FLAG.1);
+        let status = packet.iter_mut().skip(version_end.map_or(length, |end| end + STATUS));
+        status.zip(GREETING_FLAGS.get().to_le_bytes()).for_each(|(byte, flags)| *byte |= flags);
         (symbols().vio_write)(transport, packet.as_ptr(), length)
     })
 }

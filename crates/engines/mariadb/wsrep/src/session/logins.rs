@@ -58,9 +58,11 @@ unsafe extern "C" fn authenticate(channel: Opaque, account: Opaque) -> c_int {
         let thread = Thread::current();
         let Some(network) = thread.network().filter(|_| thread.is_remote()) else { return own() };
         pending().insert(thread.connection(), (Instant::now(), network.socket));
-        if thread.login_began().is_none() && !(calls().greet)(&thread) {
+        if thread.login_began().is_none()
+            && let flags @ 1.. = (calls().greet)(&thread)
+        {
             // SAFETY: that is the session's `Vio`.
-            unsafe { crate::session::answers::greet_as_read_only(network.transport) };
+            unsafe { crate::session::answers::greet_with(network.transport, flags) };
         }
         // A login may come here again with another method, after the server has looked its account up.
         if thread.login_began().is_none_or(|it| it.elapsed() > LONGEST_LOGIN) {
