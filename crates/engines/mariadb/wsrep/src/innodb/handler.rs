@@ -261,8 +261,11 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         }
         if lock == libc::F_UNLCK {
             snapshot::expect_no_read();
+            crate::innodb::spatial::note_unlock();
         } else if Table(table).mode() == Mode::Plain {
             snapshot::expect_read();
+            // SAFETY: see above.
+            unsafe { crate::innodb::spatial::note_lock(table) };
         }
         if lock != libc::F_UNLCK {
             sight::note(&thread, Table(table).mode() == Mode::Plain);

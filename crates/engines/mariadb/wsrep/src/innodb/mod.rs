@@ -20,6 +20,7 @@ pub(crate) mod retry;
 pub(crate) mod row_locks;
 pub(crate) mod sight;
 pub(crate) mod snapshot;
+pub(crate) mod spatial;
 pub(crate) mod tally;
 pub(crate) mod transaction;
 pub(crate) mod xa;

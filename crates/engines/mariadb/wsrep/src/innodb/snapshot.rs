@@ -10,7 +10,7 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::innodb::replaced;
+use crate::innodb::{replaced, spatial};
 use crate::server::ARE_SNAPSHOTS_PROVEN;
 use crate::server::provider::calls;
 use crate::server::thread::Isolation;
@@ -154,7 +154,7 @@ unsafe fn take_noted(engine: *mut StorageEngine, thread: Opaque) -> c_int {
     // SAFETY: the caller vouches for them.
     let own = || unsafe { innodb().take_snapshot.expect("it was checked")(engine, thread) };
     HAS_TAKEN.set(true);
-    let (error, position) = under_guard(own);
+    let (error, position) = under_guard(|| spatial::allowing_searches(&Thread::current(), own));
     note_position(position);
     error
 }

@@ -36,6 +36,7 @@ pub(crate) unsafe fn after_engines() -> Result<(), String> {
     unsafe {
         // These only look things up, and need the method tables as the server has made them.
         crate::sys::handler::find_places()?;
+        crate::innodb::spatial::find()?;
         generated::install()?;
         matches::install()?;
         uncached::prove()?;

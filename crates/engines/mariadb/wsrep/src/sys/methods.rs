@@ -13,6 +13,7 @@ pub(crate) type RunStatement = unsafe extern "C" fn(Opaque, Opaque) -> bool;
 pub(crate) type ApplyEvents = unsafe extern "C" fn(Opaque, Opaque, *const Buffer, Opaque) -> c_int;
 pub(crate) type CleanUpPrepared = unsafe extern "C" fn(Opaque, bool) -> bool;
 pub(crate) type RunInstruction = unsafe extern "C" fn(Opaque, Opaque, *mut c_uint) -> c_int;
+pub(crate) type IndexFlags = unsafe extern "C" fn(Opaque, c_uint, c_uint, bool) -> c_ulong;
 pub(crate) type HasRanges = unsafe extern "C" fn(Opaque, c_uint, c_uint) -> bool;
 /// It gives a `bool` in early releases, and an `enum` in later ones.
 pub(crate) type CanScan = unsafe extern "C" fn(Opaque, Opaque, Opaque) -> u8;
@@ -165,6 +166,7 @@ pub(crate) const CREATE_TABLE: Method<Create> =
     Method::new("ha_maria", "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO");
 pub(crate) const READ_BY_KEY: Method<ReadByKey> =
     Method::new("ha_maria", "_ZN8ha_maria14index_read_mapEPhPKhm16ha_rkey_function");
+pub(crate) const INDEX_FLAGS: Method<IndexFlags> = Method::new("ha_maria", "_ZNK8ha_maria11index_flagsEjjb");
 pub(crate) const RELEASE_TABLE: Method<Ask<()>> = Method::new("handler", "_ZN7handler10unbind_psiEv");
 pub(crate) const ESTIMATE_RANGES: Method<Estimate> = Method::new(
     "handler",
