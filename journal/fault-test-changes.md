@@ -2763,3 +2763,6 @@ Each check was made by somebody who had not written the change.
 - **The SQL fuzzer** asks for its ID again after a `ROLLBACK TO` that fails first in a request of several statements, as it does after a write that could not run. [The server cannot know what followed](bugs/missing-savepoint-makes-an-id-unclear.md), so the ID read `unclear`, which ended about 4 seeds in 10 early. A replaced ID must still read `aborted`. *Check: pending.*
 - **`a_sole_member_comes_back_unaided_from_half_a_change`**, which is expected to fail, drops a table with a space in its name, since [partitions no longer stop it](bugs/void-drop-has-dropped-a-table.md). Its former scene is a test that must pass.
   The unit test of `half_drop` now demands that a table with partitions is noted. *Check: pending.*
+- **`a_session_that_was_opened_during_recovery_ends_with_the_role_that_follows`** demanded that a session which had heard `recovering` goes on as a replica's, which the manual denies. It now demands that this one is closed, and the old outcome of one that has sent nothing.
+  `a_member_names_no_role_before_the_server_is_ready` asks for the role in new sessions, and reads in the first that hears `replica`. *Check: pending.*
+- **One case of `no_later_transaction_commits_under_the_id_of_a_calls_failed_one`** demanded `committed` for a procedure that reads with autocommit off, begins anew and writes. That write may be the note of a refusal, and the manual gives `committed` only for the first transaction that used a table. It now demands `unclear`. *Check: pending.*

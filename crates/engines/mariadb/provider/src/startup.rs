@@ -70,6 +70,7 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
         void_changes: VoidChanges::read(".".as_ref()).map_err(|error| error.to_string())?.0.into(),
         sequences: Caches::default(),
         rounds: Default::default(),
+        broken_locks: Default::default(),
         writers: Default::default(),
         sessions: Sessions::default(),
         logins: Logins::new(&metrics),
@@ -226,6 +227,7 @@ async fn follow_roles(provider: &ProviderState, runtime: &Runtime<MariaDb>) {
             provider.server.set_ready();
             provider.is_ready.store(true, SeqCst);
         }
+        provider.sql_thread.wake();
         admission.ended().await;
         provider.sql_thread.wake();
     }
