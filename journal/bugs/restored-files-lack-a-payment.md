@@ -57,5 +57,5 @@ An old copy that `cp -r` wrote over a killed member's files was noticed. File sy
 ## What no note can see
 
 After a crash there is no list of times. So a single file that is put back then goes unnoticed, and so does a backup that has read the pulse in the last second before the crash. Every note is then the true one, and every page has a right checksum.
-The comparison of the members finds such rows and replaces them: `a_single_file_that_is_put_back_after_a_crash_is_outvoted`. On a file system that keeps no times of birth, the pulse has only the inode, and can miss a restore after a crash whenever that is handed out again.
+The comparison of the members finds such rows and replaces them, and [the notes of pages](old-page-allows-an-overdraft.md) now show a single file at once. On a file system that keeps no times of birth, the pulse has only the inode, and can miss a restore after a crash whenever that is handed out again.
 A snapshot of a whole disk is no copy in this sense, since InnoDB recovers it as after a power cut.

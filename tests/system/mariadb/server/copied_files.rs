@@ -1,8 +1,9 @@
 //! Stores whose files somebody has copied one by one, as a backup of the machine does.
 
+use synod_mysql_protocol::client::Connection;
+
 use crate::mariadb::server::copies::outgrow_the_log;
 use crate::mariadb::{ask, mariadb};
-use crate::operations::runbook::disputes::kept;
 use crate::support::*;
 
 const TABLE: &str = "CREATE TABLE account (id INT PRIMARY KEY, balance INT); INSERT account VALUES (1, 100)";
@@ -172,17 +173,21 @@ async fn a_backup_that_is_written_over_the_files_of_a_crashed_store_is_replaced(
     assert_eq!(ask(&mut cluster.connect(member).await, BALANCE).await, "70", "a payment is missing");
 }
 
-/// A limit: after a crash every note is true, and every page has a right checksum. Only the other members can tell.
+/// Every note of origin is then true, and every page has a right checksum. Only the notes of the pages can tell.
 #[tokio::test]
-async fn a_single_file_that_is_put_back_after_a_crash_is_outvoted() {
-    let cluster = mariadb(3).expecting_differences().set("store.compare_interval=1s").start().await;
+async fn a_single_file_that_is_put_back_after_a_crash_is_never_served() {
+    let cluster = mariadb(3).not_comparing().start().await;
     let member = crash_after_a_backup(&cluster).await;
     in_store(&cluster, member, "cp account.ibd engine/synod").await;
-    cluster.restart(store(member)).await;
-    wait_until("the member to be outvoted", async || !kept(&cluster, member).is_empty()).await;
-    assert!(!cluster.output(store(member)).contains("files are a copy"), "the limit is gone");
+    cluster.spawn(store(member));
+    let mut session = eventually("the member to read the table", async || {
+        let mut session = Connection::open(&cluster.options(member)).await.ok()?;
+        session.query(BALANCE).await.ok().map(|_| session)
+    })
+    .await;
+    assert_eq!(ask(&mut session, BALANCE).await, "70");
+    assert!(cluster.output(store(member)).contains("is older than it was written"));
     cluster.wait_until_settled().await;
-    assert_eq!(ask(&mut cluster.connect(member).await, BALANCE).await, "70");
 }
 
 #[tokio::test]

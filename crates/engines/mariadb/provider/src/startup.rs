@@ -106,6 +106,7 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
     };
     provider.install()?;
     wsrep::set_fence(fence()).map_err(|error| error.to_string())?;
+    wsrep::restart_at_old_pages(|why| ProviderState::get().process.restart(why));
     // Payments are refused at the reserve, and slowed just before. So a query must leave as much again.
     let reserve = ProviderState::get().config.store.disk_reserve;
     wsrep::limit_scratch_files(move |total, free| {

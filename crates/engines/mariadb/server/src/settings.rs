@@ -204,6 +204,9 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     // When InnoDB frees many pages at once, it takes most of those that it reads next for hot ones, and a scan evicts the
     // real ones. Comparing members is such a scan.
     set("innodb_lru_scan_depth", &100);
+    // Without native asynchronous I/O, these say how many pages are written or read ahead at once.
+    set("innodb_write_io_threads", &store.thread_count().clamp(4, 16));
+    set("innodb_read_io_threads", &store.thread_count().clamp(4, 16));
     set("innodb_log_file_size", &(store.memory / 4).clamp(16 << 20, 8 << 30));
     // A long `ALTER TABLE` occupies one applier.
     // A payment with foreign keys takes an applier about 70 µs, so four could not apply 60,000 a second.

@@ -17,7 +17,7 @@ use std::ptr::null;
 use libc::AT_FDCWD;
 use synod_segments::reclaim;
 
-use crate::files::{next, unread};
+use crate::files::{next, pages, unread};
 use crate::sys::abi::Opaque;
 use crate::sys::process::exit;
 use crate::sys::symbols::{PREPARE_SHUTDOWN, address};
@@ -52,6 +52,7 @@ unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_
         let file = crate::files::room::noted(libc::openat64(AT_FDCWD, path, flags, mode));
         if file >= 0 {
             crate::files::fence::note_open(name, flags, file);
+            pages::note_open(name, flags, file);
         } else if flags & libc::O_CREAT == 0 && unread::may_exist() {
             unread::note_failure(name.to_bytes());
         }
@@ -100,6 +101,9 @@ unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
     unsafe {
         if !path.is_null() && CStr::from_ptr(path) == SCHEMA_CHANGE_LOG {
             stop_the_purge();
+        }
+        if !path.is_null() {
+            pages::forget(CStr::from_ptr(path));
         }
         let large = if path.is_null() { None } else { hold_if_large(CStr::from_ptr(path)) };
         let result = libc::unlinkat(AT_FDCWD, path, 0);

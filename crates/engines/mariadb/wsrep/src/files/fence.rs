@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::files::{next, scratch};
+use crate::files::{next, pages, scratch};
 use crate::sys::process::{exit, guarded};
 use crate::{Sql, Thread};
 
@@ -184,8 +184,14 @@ impl Write {
 unsafe extern "C" fn pwrite64(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
     let Some(fence) = FENCE.get().filter(|_| is_redo(file)) else {
         scratch::before_write(file, length as u64, false);
-        // SAFETY: see above.
-        return unsafe { libc::pwrite(file, bytes, length, offset) };
+        // SAFETY: see above. A write has read that many bytes.
+        unsafe {
+            let count = libc::pwrite(file, bytes, length, offset);
+            if count > 0 && count == length as isize {
+                pages::note_write(file, std::slice::from_raw_parts(bytes.cast(), length), offset);
+            }
+            return count;
+        }
     };
     guarded(|| {
         queue(fence, file, bytes.cast(), length, offset);
@@ -202,7 +208,7 @@ extern "C" fn fdatasync(file: c_int) -> c_int {
         drain();
         SYNCS.fetch_add(1, SeqCst);
     }
-    next::FDATASYNC(file)
+    pages::noting_sync(file, || next::FDATASYNC(file))
 }
 
 /// InnoDB maps its redo log on persistent memory and on `/dev/shm`, whatever its settings are. If it cannot, it writes.
@@ -247,6 +253,7 @@ unsafe extern "C" fn close(file: c_int) -> c_int {
     } else if EXPORT.get() == file {
         EXPORT.set(-1);
     }
+    pages::note_close(file);
     // SAFETY: see above.
     unsafe { next::CLOSE(file) }
 }

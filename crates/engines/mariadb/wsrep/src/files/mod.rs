@@ -3,6 +3,7 @@
 pub(crate) mod durable;
 pub(crate) mod fence;
 mod next;
+pub(crate) mod pages;
 pub(crate) mod room;
 pub(crate) mod scratch;
 pub(crate) mod unread;

@@ -13,6 +13,7 @@ macro_rules! next {
 next! {
     CLOSE = c"close": unsafe extern "C" fn(c_int) -> c_int;
     FDATASYNC = c"fdatasync": extern "C" fn(c_int) -> c_int;
+    PREAD = c"pread64": unsafe extern "C" fn(c_int, *mut c_void, usize, i64) -> isize;
     RENAME = c"rename": unsafe extern "C" fn(*const c_char, *const c_char) -> c_int;
     WRITE = c"write": unsafe extern "C" fn(c_int, *const c_void, usize) -> isize;
 }
