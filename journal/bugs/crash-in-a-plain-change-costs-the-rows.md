@@ -9,7 +9,7 @@
 **Fix.** The last two are listed, since the server runs each as an `ALTER TABLE` that was listed already. A partitioned table counts only if the statement has the start of its name, up to the first character that the server spells out.
 
 **A failed attempt.** `CREATE FULLTEXT INDEX` was listed too. An independent test of the fix showed that the member then loses recent rows from the table's other full-text index, in silence, so it is rebuilt again.
-Any second such index after a crash does that, however it is spelled: see `tests/known-bugs/second-fulltext-index-after-a-crash-empties-the-first.py`.
+Any second such index after a crash did that, however it was spelled, until [a later fix](second-fulltext-index-after-a-crash-empties-the-first.md).
 
 **Not fixed.** A partitioned table still counts if a column or any other word has its name, or if its name begins with such a character. Telling those apart takes the server's own list of tables, and a wrong guess would keep half a change.
 `tests/known-bugs/crash-beside-a-partitioned-namesake-costs-the-rows.py` shows it.

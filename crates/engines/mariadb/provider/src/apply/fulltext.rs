@@ -1,12 +1,14 @@
 //! Keeps rows in `FULLTEXT` indexes, and mends what a crash has done to those before anything is applied.
 //!
-//! InnoDB numbers a table's documents, and hides those whose numbers are in a list of deleted ones. A crash spoils that in two ways:
+//! InnoDB numbers a table's documents, and hides those whose numbers are in a list of deleted ones. A crash spoils that in three ways:
 //!
 //! - It commits the list before the rows. When such a transaction is applied again, InnoDB stops at the first number that is in
 //!   the list already, and never adds the new documents. So those numbers are [left out](wsrep::skip_deleted_documents).
 //! - It goes on from the highest number that it has saved or that a row has. A new row then gets the number of a deleted one, and
 //!   is hidden. So the counter is [raised](wsrep::number_documents_above). Should it not be found in some build of the server, the
 //!   list is emptied instead, which takes long.
+//! - It keeps the newest documents only in memory, and reads them again at the table's first search or write. If another such
+//!   index is added before that, it takes them for saved. So each table is searched once.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -29,6 +31,13 @@ const TABLES: &str = "SELECT TABLE_ID, NAME,
         IF(LOCATE('#', NAME), CONCAT('PARTITION (', $(SUBSTRING_INDEX(NAME, '#', -1)$), ')'), '')
     FROM (SELECT DISTINCT TABLE_ID FROM information_schema.INNODB_SYS_INDEXES WHERE TYPE & 32) i
     JOIN information_schema.INNODB_SYS_TABLES USING (TABLE_ID) WHERE NAME NOT LIKE '%/#sql%'";
+
+/// Each column of such an index, after the numbers of its table and of that index.
+const COLUMNS: &str = "SELECT TABLE_ID, INDEX_ID, CONCAT('`', REPLACE(f.NAME, '`', '``'), '`')
+    FROM information_schema.INNODB_SYS_INDEXES JOIN information_schema.INNODB_SYS_FIELDS f USING (INDEX_ID) WHERE TYPE & 32";
+
+/// The server's `ER_FT_MATCHING_KEY_NOT_FOUND`.
+const NO_SUCH_INDEX: u32 = 1191;
 
 /// Whether a write set names a table that has such an index, or one whose definition cannot be read. No schema change may
 /// lie between the rows and the write set.
@@ -122,8 +131,13 @@ pub fn mend(server: &Server, sql: &mut Sql) -> Result<(), SqlError> {
     let quoted = TABLES
         .replace("$(", "CONCAT('`', REPLACE(CONVERT(CONVERT(BINARY REPLACE(")
         .replace("$)", ", '@@@', '') USING filename) USING utf8mb4), '`', '``'), '`')");
+    let mut indexes = BTreeMap::<String, BTreeMap<String, Vec<String>>>::new();
+    for [table, index, column] in sql.cells(COLUMNS)?.as_chunks().0 {
+        indexes.entry(table.clone()).or_default().entry(index.clone()).or_default().push(column.clone());
+    }
     let mut deleted = BTreeMap::new();
     for [number, path, name, partition] in sql.cells(&quoted)?.as_chunks().0 {
+        let indexes = indexes.remove(number).unwrap_or_default();
         let Ok(number) = number.parse() else { continue };
         // A table that cannot be read is the scrub's to find.
         let listed = deleted.entry(number).or_default();
@@ -131,6 +145,18 @@ pub fn mend(server: &Server, sql: &mut Sql) -> Result<(), SqlError> {
             tracing::warn!("cannot check the FULLTEXT indexes of {name}: {error}");
         }
         sql.query("SET GLOBAL innodb_ft_aux_table = NULL")?;
+        let search = |columns: &Vec<String>| {
+            let columns = columns.join(", ");
+            sql.query(&format!(
+                "SELECT 1 FROM {name} {partition} WHERE MATCH ({columns}) AGAINST ('synodsynod') LIMIT 1"
+            ))
+        };
+        // One search does for all of the table's indexes, but one that is `IGNORED` cannot be searched.
+        let is_ignored =
+            |found: &Result<_, SqlError>| found.as_ref().is_err_and(|it| it.code == NO_SUCH_INDEX);
+        if let Some(Err(error)) = indexes.values().map(search).find(|it| !is_ignored(it)) {
+            tracing::warn!("cannot search the FULLTEXT indexes of {name}: {error}");
+        }
     }
     wsrep::skip_deleted_documents(deleted);
     Ok(())
