@@ -80,7 +80,7 @@ impl<E: Engine> Supervisor<E> {
     }
 
     /// Compares all rows of the `donors`, and drops each that cannot be compared or differs from a `majority`. Returns false
-    /// if they differ without one.
+    /// if they differ without one, or if only one can be compared.
     async fn sift(&self, donors: &mut Vec<(MemberId, String)>, majority: usize) -> bool {
         while let [(first, _), _, ..] = donors[..] {
             tracing::info!("comparing the rows of {} members before one of them is copied", donors.len());
@@ -107,7 +107,15 @@ impl<E: Engine> Supervisor<E> {
                     Err(error) => {
                         sleep(COMPARE_AGAIN_AFTER).await;
                         lost += if sweep.steps() == steps { began.elapsed() } else { COMPARE_AGAIN_AFTER };
-                        if lost > WAIT_FOR_FAILING_DONOR {
+                        // The one that is left may be wrong where this store and the failing one are right.
+                        if lost > WAIT_FOR_FAILING_DONOR && donors.len() == 2 {
+                            tracing::error!(
+                                "a donor cannot be compared ({error}): copying none until it can. If it is lost, \
+                                 remove that member, or move this store's `diverged-*` folders away"
+                            );
+                            *self.state.no_donor_at.lock() = Some(self.state.engine().position());
+                            return false;
+                        } else if lost > WAIT_FOR_FAILING_DONOR {
                             tracing::warn!("a donor cannot be compared: {error}");
                             break donors.retain(|(id, _)| *id != error.member);
                         }
