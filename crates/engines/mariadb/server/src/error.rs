@@ -28,6 +28,9 @@ pub enum Error {
     /// The server would pass over the operator's option file, or one that it includes, with this warning.
     #[error("the server would run without your options ({0}); run `chmod o-w` on that file")]
     IgnoredOptions(String),
+    /// The server would pass over a file that the operator's option file includes, for this reason.
+    #[error("the server would run without the options in {}; {}", .0.display(), .1)]
+    IgnoredFile(PathBuf, &'static str),
     /// The process runs under a user ID that has no name.
     #[error("user ID {0} has no name, so no backup or rebuild could log in; add it to /etc/passwd")]
     Nameless(u32),

@@ -30,6 +30,7 @@ mod half_drop;
 mod indexes;
 mod launch;
 mod marker;
+mod option_files;
 mod options;
 mod origin;
 mod preload;

@@ -16,20 +16,6 @@ pub(crate) const RECORD: &str = "synod-options.cnf";
 /// Options whose names end so are left out, since a backup must not hold the key to itself or to anything else.
 const SECRETS: [&str; 6] = ["password", "passphrase", "filekey", "token", "secret", "secret_key"];
 
-/// The server takes a file with only carriage returns for one line, and so silently ignores its options.
-pub(crate) fn check_encoding(file: &Path) -> Result<(), Error> {
-    let bytes = fs::read(file).map_err(at(file))?;
-    let fault = match bytes[..] {
-        [0xef, 0xbb, 0xbf, ..] | [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => "a byte-order mark",
-        _ if bytes.contains(&0) => "zero bytes, as in UTF-16",
-        _ if bytes.windows(2).any(|pair| pair[0] == b'\r' && !b"\r\n".contains(&pair[1])) => {
-            "carriage returns as line ends"
-        }
-        _ => return Ok(()),
-    };
-    Err(Error::Encoding(file.into(), fault))
-}
-
 /// The text of an option file that includes no other.
 pub struct Options(String);
 
@@ -46,7 +32,8 @@ impl Options {
                     writeln!(text, "# {name} is a secret, so it was left out.")
                 }
                 Some((name, value)) => {
-                    writeln!(text, "{name} = \"{}\"", value.replace('\\', r"\\").replace('"', "\\\""))
+                    let value = value.replace('\\', r"\\").replace('"', "\\\"");
+                    writeln!(text, "{name} = \"{}\"", value.replace('\n', r"\n").replace('\r', r"\r"))
                 }
                 None => writeln!(text, "{option}"),
             };
