@@ -11,4 +11,4 @@ The settings were first entries of the catalog. A store of 97bbc832 lacked those
 
 **Cost.** One more question for `synod verify`. The settings of a store of 97bbc832 are not compared.
 
-**Tests.** `tests/fixed-bugs/other-options-make-members-differ.py`. Still open: `tests/known-bugs/other-option-keeps-deleted-rows-in-an-index.py` and `restore-replays-under-the-backups-old-options.py`.
+**Tests.** `tests/fixed-bugs/other-options-make-members-differ.py`. A change of such an option [is now refused](other-option-keeps-deleted-rows-in-an-index.md).

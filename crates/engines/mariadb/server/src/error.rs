@@ -22,6 +22,37 @@ pub enum Error {
         /// Each option's name, as it is written there, and why it is refused. Its value may be a secret.
         options: Vec<(String, &'static str)>,
     },
+    /// An option on which the rows depend has another value than at the last start.
+    #[error(
+        "the rows and the log were written with `{name} = {former}`, and another value would spoil indexes on virtual columns, \
+         and restores; put that back in `mariadb.options_file`, and set it in each session instead. If the other members have \
+         always had the new value, or the cluster has never had a table, remove {}",
+        record.display()
+    )]
+    Settled {
+        /// The option.
+        name: &'static str,
+        /// The value that it had.
+        former: String,
+        /// The file that says so.
+        record: PathBuf,
+    },
+    /// The time zone is another than at the last start, and a table has an index that depends on it.
+    #[error(
+        "{} has an index on a virtual column that was filled with `default_time_zone = {former}`; put that back in \
+         `mariadb.options_file`, and drop the index until all members have the new zone. If the other members have always had \
+         the new one, remove {}",
+        table.display(),
+        record.display()
+    )]
+    SettledZone {
+        /// The file of the table's definition.
+        table: PathBuf,
+        /// The zone that the server had.
+        former: String,
+        /// The file that says so.
+        record: PathBuf,
+    },
     /// The server would misread the operator's option file.
     #[error("{} has {}, which the server misreads; save it as plain UTF-8 with line feeds", .0.display(), .1)]
     Encoding(PathBuf, &'static str),

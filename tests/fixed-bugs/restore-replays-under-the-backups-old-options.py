@@ -2,15 +2,20 @@
 
 Steps, on MariaDB: back up. Set `div_precision_increment` and `default_week_format` on all members, by "Changing a setting". Add columns
 whose defaults depend on them. Restore the end.
-Expected: the same rows as the cluster, or a refusal.
-With `control` the setting is changed before the backup. With `rebuild`, the setting is changed after the `ALTER`, and a replica that
+Expected: the same rows as the cluster, or a refusal. If a member refuses the setting, it is taken back, and the rest goes on.
+With `control` the cluster has the setting from its founding. With `rebuild`, the setting is changed after the `ALTER`, and a replica that
 has lost its rows replays the log. With `unconfirmed`, a sound backup is taken after both, and the restore rejects it for such a replay.
 It is played on request.
+
+More cases: rebuild, unconfirmed
 """
+
+import signal
 
 from toolskit import *
 
-cluster = Cluster().create("--lease", "3s", cnf="wait_timeout = 600")
+CHANGED = "wait_timeout = 600\ndiv_precision_increment = 12\ndefault_week_format = 3"
+cluster = Cluster().create("--lease", "3s", cnf=CHANGED if CONTROL else "wait_timeout = 600")
 cluster.follow(PLACE)
 cluster.sql(
     "CREATE TABLE loan (id INT PRIMARY KEY, cents BIGINT, due DATE)", "INSERT loan VALUES (1, 100, '2027-01-03')"
@@ -18,15 +23,21 @@ cluster.sql(
 
 
 def change():
-    write(
-        cluster.dir + ".cnf", "[mariadbd]\nwait_timeout = 600\ndiv_precision_increment = 12\ndefault_week_format = 3\n"
-    )
+    former = read(cluster.dir + ".cnf")
+    write(cluster.dir + ".cnf", f"[mariadbd]\n{CHANGED}\n")
     primary, replicas = cluster.roles()
-    cluster.restart(*replicas, primary)
+    for member in (*replicas, primary):
+        cluster.kill(f"m{member}/store", signal.SIGTERM)
+        cluster.start(member, parts=["store"])
+        is_refused = lambda: "default_week_format = 0" in cluster.output(member) and not cluster.pid(f"m{member}/store")
+        wait_for("the member", lambda: is_refused() or cluster.role(member))
+        if is_refused():
+            write(cluster.dir + ".cnf", former)
+            cluster.start(member, parts=["store"])
+            return cluster.roles()
+        cluster.roles()
 
 
-if CONTROL:
-    change()
 if not case("unconfirmed"):
     cluster.backup(PLACE)
 if not (CONTROL or case("rebuild") or case("unconfirmed")):
