@@ -71,5 +71,7 @@ pub use stamp::Stamp;
 pub use texts::Texts;
 pub use tokens::{are_comments_run_everywhere, are_comments_set_apart, in_lower_case, tokens};
 pub use unflushed::Unflushed;
-pub use users::{CHANGE_OF_USERS, DOUBTFUL_USERS, LOGGED_USERS, reapply_entry, recorded_entries};
+pub use users::{
+    CHANGE_OF_USERS, DOUBTFUL_USERS, LOGGED_USERS, outdated_former_users, reapply_entry, recorded_entries,
+};
 pub use void_changes::VoidChanges;

@@ -147,6 +147,15 @@ pub fn reapply_entry(config: &Config, name: &str) -> Vec<String> {
     }
 }
 
+/// What follows `FROM` for the notes of dropped users whose names a logged statement has given to an account again. A user keeps
+/// its entry until it has been dropped.
+pub fn outdated_former_users() -> String {
+    format!(
+        "{FORMER} WHERE name IN (SELECT User FROM mysql.global_priv WHERE Host = '%') \
+         AND name NOT IN (SELECT name FROM {APPLIED})"
+    )
+}
+
 /// The name and the entry of each user, as the script leaves them on record if it runs to its end.
 pub fn recorded_entries(config: &Config) -> Vec<(String, String)> {
     entries(config).iter().map(|entry| (entry.name.into(), entry.text())).collect()

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use ::synod_mariadb_audit as audit;
 use parking_lot::{Mutex, RwLock};
 use synod_mariadb_audit::{QueryError, Row, Rows, Session};
-use synod_mariadb_server::find_damaged_definition;
+use synod_mariadb_server::{find_damaged_definition, outdated_former_users};
 use synod_runtime::{Fault, Sequences};
 use synod_types::Position;
 use tokio::runtime::{Builder, Runtime};
@@ -235,6 +235,22 @@ fn check_definitions(provider: &ProviderState) {
     }
 }
 
+/// Such a note would excuse the loss of the new account, when one backup is compared with another.
+fn forget_former_users(provider: &'static ProviderState) {
+    let forget = |sql: &mut dyn Session| {
+        let notes = outdated_former_users();
+        sql.query(crate::accounts::configured::SESSION)?;
+        if sql.query(&format!("SELECT 1 FROM {notes}"))?.is_empty() {
+            return Ok(Vec::new());
+        }
+        sql.query(&format!("DELETE FROM {notes}"))
+    };
+    // After a failure, the next change or start tries again.
+    if let Ok(session) = in_session(provider, "synod-accounts", forget) {
+        let _ = session.join().expect("a panic ends the process");
+    }
+}
+
 /// Checks the definitions soon after each schema change, so that later damage to a new one shows.
 pub async fn follow_definitions(provider: &'static ProviderState) {
     let mut checked = None;
@@ -244,6 +260,7 @@ pub async fn follow_definitions(provider: &'static ProviderState) {
             let look = move || {
                 check_definitions(provider);
                 crate::schema::rewrites::look_for_cascades(provider, change);
+                forget_former_users(provider);
             };
             let _ = tokio::task::spawn_blocking(look).await;
         }
