@@ -2764,3 +2764,4 @@ Each check was made by somebody who had not written the change.
 - **`old-page-allows-an-overdraft.py`** has four more cases, also judges the member's first answer, and demands that the member has noticed. *Check: pending.*
 - **`installed-plugins-option-stops-a-start.py`** demanded a start with the plain name. It now demands a refusal that names `loose_` and costs no rows, then follows that advice through both steps, and also demands that the setting holds. *Check: pending.*
 - **`other-option-keeps-deleted-rows-in-an-index.py`** and **`restore-replays-under-the-backups-old-options.py`** could no longer restart a member with the new setting. If that is refused they now put the old one back, and go on to the same verdict. The first also fails on an error or a rebuild. The second's control has the setting from the founding. *Check: pending.*
+- **`backup-has-a-view-that-was-never-summed.py`** has a case in which the view is sound, beside one with every escape, and the backup must pass. *Check: pending.*

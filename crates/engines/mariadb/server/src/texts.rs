@@ -1,4 +1,4 @@
-//! Checksums for the files of views and triggers. These are text, with neither a checksum nor a version of their own.
+//! Checksums for the files of views and triggers. These are text, with no version, and only a view's query has a checksum.
 //!
 //! Only schema changes write them. So each change notes what it has written, and any other difference is damage.
 
@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use md5::{Digest, Md5};
 use synod_types::Position;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -44,6 +45,11 @@ impl Texts {
             && let Ok(files) = SchemaFiles::default().look_again(dir)
         {
             self.sums = files.texts();
+            for (path, sum) in &mut self.sums {
+                if fs::read(dir.join(path)).is_ok_and(|file| is_altered_view(&file)) {
+                    *sum = !*sum;
+                }
+            }
             self.save(dir, change);
         }
     }
@@ -89,6 +95,23 @@ impl Texts {
             self.sums.iter().filter(|(path, _)| !path.starts_with("mysql") && !path.starts_with("sys"));
         own.find(|(path, sum)| sum_of(path) != Some(**sum)).map(|(path, _)| path.clone())
     }
+}
+
+/// Whether `file` is that of a view whose query does not fit the MD5 that the server has written beside it.
+fn is_altered_view(file: &[u8]) -> bool {
+    let field = |name: &[u8]| file.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(name));
+    let Some((escaped, noted)) = field(b"query=").zip(field(b"md5=")) else { return false };
+    let (mut bytes, mut query) = (escaped.iter().copied(), Vec::new());
+    while let Some(byte) = bytes.next() {
+        query.push(match (byte == b'\\').then(|| bytes.next()).flatten() {
+            Some(b'n') => b'\n',
+            Some(b'0') => 0,
+            Some(b'z') => 26,
+            escaped => escaped.unwrap_or(byte),
+        });
+    }
+    let found = String::from_iter(Md5::digest(query).iter().map(|byte| format!("{byte:02x}")));
+    file.starts_with(b"TYPE=VIEW") && noted.len() == found.len() && noted != found.as_bytes()
 }
 
 fn heading_of(change: Position, body: &str) -> String {
