@@ -73,6 +73,9 @@ const TABLES: &str = "SELECT name, space FROM information_schema.innodb_sys_tabl
                       WHERE name LIKE '%/%' AND name NOT LIKE '%/#sql%' AND name NOT LIKE BINARY '%/FTS\\_%'
                       AND LOCATE(BINARY '/synod_rehearsal_', name) = 0";
 
+const SEQUENCES: &str =
+    "SELECT table_schema, table_name FROM information_schema.tables WHERE table_type = 'SEQUENCE'";
+
 /// Names a file that InnoDB's own list of tables calls for, and that is empty or not in `datadir`. The answer means
 /// nothing if a schema change ran meanwhile.
 pub fn find_missing_file(sql: &mut dyn Session, datadir: &Path) -> io::Result<Option<String>> {
@@ -136,8 +139,19 @@ pub fn find_unreadable_table(sql: &mut dyn Session, datadir: &Path) -> io::Resul
             passed_over.insert(name.split_once("#P#").map_or(&*name, |(table, _partition)| table).to_owned());
         }
     }
+    let sequences = if passed_over.is_empty() { Vec::new() } else { texts(sql, SEQUENCES)? };
+    let sequences = BTreeSet::from_iter(
+        sequences.iter().map(|[database, name]| format!("{}.{}", quote(database), quote(name))),
+    );
     for path in passed_over {
         let table = table_at(sql, &path)?;
+        // The server does not check a sequence, which is one row.
+        if sequences.contains(&table) {
+            if sql.query(&format!("SELECT * FROM {table}")).is_ok_and(|rows| rows.len() == 1) {
+                continue;
+            }
+            return Ok(Some(table));
+        }
         // The check walks every index, and only the checksum reads the long values too.
         let is_checked = texts(sql, &format!("CHECK TABLE {table}"))
             .is_ok_and(|rows| rows.last().is_some_and(|[_, _, _, verdict]| verdict == "OK"));
