@@ -57,17 +57,23 @@ pub fn find_damaged_definition(dir: &Path, is_in_use: bool) -> io::Result<Option
     let (known, mut found) = (load(dir), HashMap::new());
     for path in all(dir)? {
         let bytes = fs::read(&path)?;
-        if is_truncated(&bytes) && !is_in_use {
-            return Ok(Some(format!("{} has lost its end", path.display())));
-        } else if is_truncated(&bytes) || bytes.len() < UUID.end || bytes.starts_with(b"TYPE=VIEW") {
-            continue;
-        }
         let name =
             xxh3_64(path.strip_prefix(dir).expect("it was found there").as_os_str().as_encoded_bytes());
+        let is_view = bytes.starts_with(b"TYPE=VIEW");
+        let is_short = is_truncated(&bytes) || bytes.len() < UUID.end;
+        let was_table = known.contains_key(&name) && !is_view;
+        if was_table && is_short && is_in_use {
+            found.insert(name, WAS_SOUND);
+            continue;
+        } else if was_table && !bytes.starts_with(&TABLE) && !is_truncated(&bytes) {
+            return Ok(Some(format!("{} has lost its header", path.display())));
+        } else if is_truncated(&bytes) && !is_in_use {
+            return Ok(Some(format!("{} has lost its end", path.display())));
+        } else if is_short || is_view {
+            continue;
+        }
         if bytes.starts_with(&TABLE) {
             found.insert(name, WAS_SOUND);
-        } else if known.contains_key(&name) {
-            return Ok(Some(format!("{} has lost its header", path.display())));
         }
         if is_old(&bytes) {
             continue;
