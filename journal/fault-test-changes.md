@@ -2766,3 +2766,8 @@ Each check was made by somebody who had not written the change.
 - **`a_session_that_was_opened_during_recovery_ends_with_the_role_that_follows`** demanded that a session which had heard `recovering` goes on as a replica's, which the manual denies. It now demands that this one is closed, and the old outcome of one that has sent nothing.
   `a_member_names_no_role_before_the_server_is_ready` asks for the role in new sessions, and reads in the first that hears `replica`. *Check: pending.*
 - **One case of `no_later_transaction_commits_under_the_id_of_a_calls_failed_one`** demanded `committed` for a procedure that reads with autocommit off, begins anew and writes. That write may be the note of a refusal, and the manual gives `committed` only for the first transaction that used a table. It now demands `unclear`. *Check: pending.*
+- **`a_single_file_that_is_put_back_after_a_crash_is_outvoted`** demanded a limit that is gone: the member is now rebuilt before it can be outvoted. `..._is_never_served` has the same scene without the comparison, and demands the right balance from the first session that can read the table. *Check: pending.*
+- **`old-page-allows-an-overdraft.py`** has four more cases, also judges the member's first answer, and demands that the member has noticed. *Check: pending.*
+- **`installed-plugins-option-stops-a-start.py`** demanded a start with the plain name. It now demands a refusal that names `loose_` and costs no rows, then follows that advice through both steps, and also demands that the setting holds. *Check: pending.*
+- **`other-option-keeps-deleted-rows-in-an-index.py`** and **`restore-replays-under-the-backups-old-options.py`** could no longer restart a member with the new setting. If that is refused they now put the old one back, and go on to the same verdict. The first also fails on an error or a rebuild. The second's control has the setting from the founding. *Check: pending.*
+- **`backup-has-a-view-that-was-never-summed.py`** has a case in which the view is sound, beside one with every escape, and the backup must pass. *Check: pending.*
