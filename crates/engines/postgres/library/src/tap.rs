@@ -18,6 +18,8 @@ use crate::{planted, store};
 const INSERTION_PAUSE: Duration = Duration::from_micros(50);
 /// The pause before a fenced session that is still there is told again to end.
 const SIGNAL_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// How often the tap looks at all sessions.
+const ROUND_EVERY: Duration = Duration::from_millis(100);
 /// How long a session may hold up replay while its client does not read.
 const END_STALLED_AFTER: Duration = Duration::from_secs(1);
 
@@ -27,6 +29,7 @@ pub fn run() -> ! {
     let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
     let (mut sent, mut to, mut hidden) = (Lsn(0), Lsn(0), None);
     let (mut signalled, mut stalled) = (None, BTreeMap::new());
+    let mut last_round = (memory.door(), Instant::now());
     loop {
         // All requests wait for a chosen commit that its process does not show.
         let was_hidden = std::mem::replace(&mut hidden, visibility::first_hidden_commit(memory.chosen()));
@@ -63,6 +66,11 @@ pub fn run() -> ! {
         memory.heartbeat.fetch_add((!is_stuck).into(), SeqCst);
         report_progress();
         end_fenced_sessions(&mut signalled);
+        if last_round.0 != memory.door() || last_round.1.elapsed() >= ROUND_EVERY {
+            last_round = (memory.door(), Instant::now());
+            // They get no further answer, and would keep their connections from the writers.
+            memory.outlived_sessions().for_each(process::terminate);
+        }
         if server::is_in_recovery() {
             end_stalled_readers(&mut stalled);
         }

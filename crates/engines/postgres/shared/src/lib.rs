@@ -48,4 +48,4 @@ pub use turns::Turns;
 pub const STORE_ROLE: &str = "synod_store";
 
 /// Raise this with any change to [`Memory`], [`Call`] or [`Inheritance`].
-pub const PROTOCOL: u32 = 6;
+pub const PROTOCOL: u32 = 7;

@@ -93,6 +93,14 @@ pub enum Door {
 
 impl Door {
     const PRIMARY: u64 = u64::MAX;
+
+    pub(crate) fn encode(self) -> u64 {
+        match self {
+            Self::Closed => 0,
+            Self::Replica(stretch) => u64::from(stretch) + 1,
+            Self::Primary => Self::PRIMARY,
+        }
+    }
 }
 
 impl Memory {
@@ -107,12 +115,17 @@ impl Memory {
 
     /// Changes who is let in, unless the server is a primary.
     pub fn set_door(&self, door: Door) {
-        let value = match door {
-            Door::Closed => 0,
-            Door::Replica(stretch) => u64::from(stretch) + 1,
-            Door::Primary => Door::PRIMARY,
-        };
+        let value = door.encode();
         let _ = self.door.fetch_update(SeqCst, SeqCst, |old| (old != Door::PRIMARY).then_some(value));
+    }
+
+    /// The processes of the sessions that came in by an earlier door.
+    pub fn outlived_sessions(&self) -> impl Iterator<Item = u32> {
+        // A session gives its door before its process, and a door that a session has come by never returns.
+        let sessions = self.slots().iter().map(|slot| (slot.pid.load(SeqCst), slot.door.load(SeqCst)));
+        sessions
+            .filter(|&(pid, door)| pid != 0 && door != 0 && door != self.door.load(SeqCst))
+            .map(|(pid, _)| pid)
     }
 
     /// Allows the server to write WAL of `epoch` after `fork`.

@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Instant;
 
 use crate::lsn::SharedLsn;
-use crate::{Lsn, Memory};
+use crate::{Door, Lsn, Memory};
 
 const FREE: u64 = 0;
 /// These four are combined with the number, shifted by two bits. While it draws, that is the lowest that it can get.
@@ -44,6 +44,8 @@ pub struct Slot {
     owner: AtomicU32,
     /// The session's process, or 0 once it has begun to exit.
     pub pid: AtomicU32,
+    /// The door by which the last session came in, or 0.
+    pub(crate) door: AtomicU64,
     /// Set from the arrival of a request until an answer has left outside a transaction.
     pub is_at_work: AtomicU32,
     /// Where the WAL ended after the commit that the claim is about.
@@ -73,6 +75,11 @@ impl Slot {
         self.formers.iter().for_each(|former| former.store(FREE, SeqCst));
         self.owner.store(owner, SeqCst);
         self.pid.store(pid, SeqCst);
+    }
+
+    /// Notes the door of the session that is about to [occupy](Self::occupy) it.
+    pub fn enter_by(&self, door: Door) {
+        self.door.store(door.encode(), SeqCst);
     }
 
     /// What must be chosen before the next [`draw`](Self::draw).

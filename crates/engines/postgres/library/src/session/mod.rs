@@ -56,6 +56,7 @@ pub fn admit(role: u32) -> Result<(), Refusal> {
         roles::note_own(role);
     }
     DOOR.set(Some(door));
+    own_slot().enter_by(door);
     own_slot().occupy(std::process::id(), role);
     Ok(())
 }

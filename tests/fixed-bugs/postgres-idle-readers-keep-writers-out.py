@@ -4,9 +4,8 @@
 2. `synod switchover`. The writers connect again.
 
 Expected: "A session is closed when its member's role changes", so all writers get in.
-What happens: half of them get 53300 for as long as the pool is idle, and status says healthy.
+The bug: half of them get 53300 for as long as the pool is idle, and status says healthy.
 With `control` each reader sends one request after the switchover, which closes it.
-It is played on request.
 """
 
 import contextlib
