@@ -49,7 +49,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     CacheRegisterSyscacheCallback SysCacheIdentifier GetSysCacheHashValue AcceptInvalidationMessages \
     GetTransactionSnapshot fmgr_info CreateStandaloneExprContext ReturnSetInfo GetAttributeByNum \
     MyXactFlags XACT_FLAGS_ACCESSEDTEMPNAMESPACE get_rel_persistence \
-    GetStartupBufferPinWaitBufId WaitEventClient GetPortalByName PortalDrop MaxBackends CheckPostmasterSignal SendPostmasterSignal \
+    HoldingBufferPinThatDelaysRecovery ProcDiePending WaitEventClient GetPortalByName PortalDrop MaxBackends CheckPostmasterSignal SendPostmasterSignal \
     VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet \
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \

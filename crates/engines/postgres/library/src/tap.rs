@@ -3,7 +3,6 @@
 //! It takes no lock, so any number of rounds of the log can be in flight. The server reuses a buffer only after writing it,
 //! and the barrier allows that only once the store has seen it. So the tap is never overtaken.
 
-use std::collections::BTreeMap;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -20,15 +19,13 @@ const INSERTION_PAUSE: Duration = Duration::from_micros(50);
 const SIGNAL_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// How often the tap looks at all sessions.
 const ROUND_EVERY: Duration = Duration::from_millis(100);
-/// How long a session may hold up replay while its client does not read.
-const END_STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// Runs for as long as the server does. On a standby it only shows that the server is alive, and clears the way for replay.
 pub fn run() -> ! {
     let memory = store::memory();
     let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
     let (mut sent, mut to, mut hidden) = (Lsn(0), Lsn(0), None);
-    let (mut signalled, mut stalled) = (None, BTreeMap::new());
+    let mut signalled = None;
     let mut last_round = (memory.door(), Instant::now());
     loop {
         // All requests wait for a chosen commit that its process does not show.
@@ -71,9 +68,6 @@ pub fn run() -> ! {
             // They get no further answer, and would keep their connections from the writers.
             memory.outlived_sessions().for_each(process::terminate);
         }
-        if server::is_in_recovery() {
-            end_stalled_readers(&mut stalled);
-        }
     }
 }
 
@@ -111,17 +105,6 @@ fn end_fenced_sessions(signalled: &mut Option<Instant>) {
         for pid in fenced.filter(|&pid| pid != 0) {
             process::terminate(pid);
             *signalled = Some(Instant::now());
-        }
-    }
-}
-
-/// Replay only cancels a query that is in its way, and a session that waits to write heeds nothing but the signal to end.
-fn end_stalled_readers(stalled: &mut BTreeMap<u32, Instant>) {
-    let since = |pid| (pid, stalled.get(&pid).copied().unwrap_or_else(Instant::now));
-    *stalled = server::stalled_readers().into_iter().map(since).collect();
-    for (&pid, since) in stalled {
-        if since.elapsed() >= END_STALLED_AFTER {
-            process::terminate(pid);
         }
     }
 }

@@ -180,18 +180,30 @@ pub fn waits_for_lock(index: usize) -> bool {
     unsafe { !(&raw const (*(*pg::ProcGlobal).allProcs.add(index)).waitLock).read_volatile().is_null() }
 }
 
-/// The sessions of a standby that wait for their client to read, while replay waits for them or for somebody's hold on a page.
-pub fn stalled_readers() -> Vec<u32> {
-    // SAFETY: the entries exist for as long as the server does. The fields are plain numbers, which may change meanwhile.
+/// What this process says that it waits for, or 0.
+pub(super) fn wait_event() -> u32 {
+    // SAFETY: only this process writes the field.
+    unsafe { pg::MyProc.as_ref().map_or(0, |own| own.wait_event_info) }
+}
+
+/// Whether this process waits for its client to read.
+pub fn waits_to_write() -> bool {
+    wait_event() == pg::WAIT_EVENT_CLIENT_WRITE
+}
+
+/// Whether replay waits for this session's transaction, or for its hold on a page.
+pub fn holds_up_replay() -> bool {
+    // SAFETY: a session has that entry, whose flag replay may change meanwhile. The call only reads.
     unsafe {
-        let waits_for_page = pg::GetStartupBufferPinWaitBufId() >= 0;
-        let all = (0..pg::MaxBackends as usize).map(|index| (*pg::ProcGlobal).allProcs.add(index));
-        let stalled = all.filter(|&it| {
-            (&raw const (*it).wait_event_info).read_volatile() == pg::WAIT_EVENT_CLIENT_WRITE
-                && ((*it).recoveryConflictPending || (waits_for_page && (*it).xmin != 0))
-        });
-        stalled.map(|it| (*it).pid as u32).collect()
+        (&raw const (*pg::MyProc).recoveryConflictPending).read_volatile()
+            || pg::HoldingBufferPinThatDelaysRecovery()
     }
+}
+
+/// Whether the signal to end waits to be handled.
+pub fn is_told_to_end() -> bool {
+    // SAFETY: signal handlers write it, so it is read as volatile.
+    unsafe { (&raw const pg::ProcDiePending).read_volatile() != 0 }
 }
 
 /// Asks the postmaster to look at its own state, which changes nothing. Returns whether it has taken the last such request.

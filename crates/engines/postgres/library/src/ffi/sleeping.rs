@@ -1,4 +1,5 @@
 //! The two functions of the C library in which the server sleeps for a lock. They are replaced by ones that [spin](spinning) first.
+//! It waits for a client in the first of them too, for as long as its [`patience`] lasts.
 
 use std::ffi::c_int;
 use std::mem::transmute;
@@ -8,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use super::interposed::next;
 use super::{pg, server};
-use crate::spinning;
+use crate::{patience, spinning};
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn epoll_wait(
@@ -26,7 +27,17 @@ unsafe extern "C" fn epoll_wait(
             *libc::__errno_location() = libc::EINTR;
             return -1;
         }
-        transmute::<usize, EpollWait>(next(c"epoll_wait", &FOUND))(set, events, most, timeout)
+        let wait =
+            |timeout| transmute::<usize, EpollWait>(next(c"epoll_wait", &FOUND))(set, events, most, timeout);
+        let limit = if timeout < 0 { patience::before_sleep() } else { None };
+        match wait(limit.map_or(timeout, |it| it.as_millis() as c_int)) {
+            // The server has set no limit, and expects none to end.
+            0 if limit.is_some() => {
+                *libc::__errno_location() = libc::EINTR;
+                -1
+            }
+            result => result,
+        }
     }
 }
 

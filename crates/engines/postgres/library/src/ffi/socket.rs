@@ -55,6 +55,12 @@ pub fn put(kind: u8, body: &[u8]) -> Status {
     Status(original!(putmessage(kind as c_char, start, length)))
 }
 
+/// Makes every read and write of the client's socket fail from now on, also one that waits.
+pub fn shut() {
+    // SAFETY: a process has a port only with a client, and the descriptor stays open.
+    unsafe { pg::MyProcPort.as_ref().map(|port| libc::shutdown(port.sock, libc::SHUT_RDWR)) };
+}
+
 /// Has the server send an empty message in the way that it sends all others.
 pub fn send_through_server(kind: u8) {
     // SAFETY: it only calls the current table.

@@ -2,7 +2,6 @@
 paused its export and holds up nothing. Only the first may be ended.
 
 While replay waits for a page, every stalled session with a snapshot is ended. In the control, the first client reads its rows.
-It is played on request.
 """
 
 import time

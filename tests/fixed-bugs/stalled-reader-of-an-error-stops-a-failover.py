@@ -3,7 +3,6 @@ which then crashes. A session that holds up replay must be ended, and a new prim
 
 The server sends an error before it aborts the transaction, and holds off all interrupts meanwhile, so SIGTERM does nothing.
 The message quotes the value that could not be cast. In the control, the clients stall on rows.
-It is played on request.
 """
 
 import time
