@@ -16,7 +16,7 @@ use synod_runtime::origin::{PULSE_EVERY, Pulse};
 use synod_types::MemberId;
 use tokio::sync::SetOnce;
 
-use crate::damage::{Checksums, census};
+use crate::damage::{Checksums, census, small_files};
 use crate::folder::copies::SIGNS;
 use crate::folder::open_folder::OpenFolder;
 use crate::folder::pg_wal::PgWal;
@@ -193,6 +193,9 @@ impl Instance {
             }
         }
         census::check_lengths(&self.server.data)?;
+        if self.admits_sessions() {
+            small_files::check(&self.server.data, self.programs.major)?;
+        }
         if let Some(control) = control.filter(|it| it.checkpoint != *counted) {
             census::count_new_files(&self.server.data, self.programs.account)?;
             *counted = control.checkpoint;

@@ -168,7 +168,7 @@ fn notes_for(data: &OpenFolder, account: Account, path: &str) -> io::Result<Opti
     }
 }
 
-fn noted_files(data: &OpenFolder) -> io::Result<Vec<(String, Kind)>> {
+pub(super) fn noted_files(data: &OpenFolder) -> io::Result<Vec<(String, Kind)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(data.join(FOLDER))? {
         let path = Notes::subject(&entry?.file_name().to_string_lossy());

@@ -12,7 +12,7 @@ use super::open_folder::OpenFolder;
 use super::pg_wal::PgWal;
 use super::saved::Saved;
 use crate::Error;
-use crate::damage::{census, scrub};
+use crate::damage::{census, scrub, small_files};
 use crate::instance::Instance;
 use crate::server::tools;
 
@@ -48,6 +48,7 @@ pub fn around_base_backup(
     let end = scrub::judged(instance, base_backup)?;
     // The copy has no notes, and so could never tell that a file was missing.
     census::check_lengths(&instance.server.data)?;
+    small_files::check(&instance.server.data, instance.programs.major)?;
     if end < mark.lsn {
         return Err(Error::Refused(format!("the base backup ends at {end}, before {}", mark.lsn)));
     }

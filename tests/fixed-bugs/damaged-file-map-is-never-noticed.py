@@ -1,12 +1,15 @@
 """One byte of the database's `pg_filenode.map` goes bad on the primary's disk. The file has a checksum, and each login now fails on it.
 The member must be found damaged, and another must take over.
 
-The census knows only that file's length, and the scrub checks only pages. The primary keeps its lease, and status says healthy.
+The bug: the census knew only that file's length. The primary kept its lease, and status said healthy.
 The control spoils nothing.
-It is played on request.
+With `version`, the database's `PG_VERSION` goes bad instead.
+
+More cases: version
 """
 
 import os
+import sys
 import time
 
 from lib import CONTROL, verdict, wait
@@ -17,9 +20,10 @@ cluster = Members().create(store__scrub_interval="5s")
 cluster.checkpoint_all()
 primary, _ = cluster.roles()
 time.sleep(3)
+name, place = ("PG_VERSION", 0) if "version" in sys.argv else ("pg_filenode.map", 20)
 if not CONTROL:
-    with open(f"{cluster.data(primary)}/base/{oid}/pg_filenode.map", "r+b") as file:
-        os.pwrite(file.fileno(), b"\xff", 20)
+    with open(f"{cluster.data(primary)}/base/{oid}/{name}", "r+b") as file:
+        os.pwrite(file.fileno(), b"\xff", place)
 WRITE = "INSERT INTO probe VALUES (1)"
 writes = wait(lambda: cluster.sql(WRITE) == [], 75, 1)
 verdict(
