@@ -148,7 +148,11 @@ fn trouble<E: Engine>(state: &State<E>) -> Option<String> {
     if let Some(holdup) = state.flow.lock().holdup {
         return Some(holdup.to_string());
     }
-    if let Some((table, why)) = state.engine().report().unreadable_tables.pop_first() {
+    let mut report = state.engine().report();
+    if report.refuses_logins {
+        return Some("it refuses logins".into());
+    }
+    if let Some((table, why)) = report.unreadable_tables.pop_first() {
         return Some(format!("table {table} cannot be read: {why}"));
     }
     lacks_successor(state).then(|| "no other member could take over".into())

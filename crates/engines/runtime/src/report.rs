@@ -20,6 +20,8 @@ pub struct EngineReport {
     /// The tables on which reads are known to fail, each with the error. Damage that a rebuild would mend is for
     /// [`Engine::failed`](crate::Engine::failed) to report.
     pub unreadable_tables: BTreeMap<String, String>,
+    /// Whether it is a replica that has caught up, and yet lets no client in. It can still take over.
+    pub refuses_logins: bool,
     /// The latest schema changes that the log has chosen, and that are void because they lost their primary.
     pub void_changes: Vec<TxnId>,
 }

@@ -152,6 +152,10 @@ fn on_member(member: &MemberReport, has_majority: bool) -> Option<String> {
         _ if !member.in_touch => {
             format!("Member {id} hears from no leader. If that lasts, check its network.")
         }
+        _ if member.refuses_logins => format!(
+            "Member {id} refuses logins, though it keeps up. After a start, PostgreSQL waits for the end of any transaction \
+             on the primary that has written under more than 64 savepoints."
+        ),
         _ => return None,
     })
 }
@@ -200,6 +204,7 @@ mod tests {
             is_paced: false,
             is_changing_schema: false,
             unreadable: Default::default(),
+            refuses_logins: false,
             in_touch: is_up,
             log_bytes: None,
             disks: Default::default(),

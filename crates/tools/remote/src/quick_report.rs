@@ -42,7 +42,8 @@ impl Remote {
             while let Some(store) = stores.join_next().await {
                 // A leader hears of none of this.
                 let store = store.ok()??;
-                let is_flowing = store.throttling.is_none() && store.holdup.is_none();
+                let is_flowing =
+                    store.throttling.is_none() && store.holdup.is_none() && !store.refuses_logins;
                 let is_alike =
                     store.disputes.is_empty() && store.comparison.is_none_or(|it| it.findings.is_empty());
                 engine =
@@ -88,6 +89,7 @@ impl Remote {
                 is_paced: false,
                 is_changing_schema: false,
                 unreadable: Default::default(),
+                refuses_logins: false,
                 in_touch: true,
                 log_build: is_primary.then(|| leader.build.clone()),
                 store_build: None,

@@ -121,6 +121,9 @@ pub struct MemberReport {
     /// The tables that its store cannot read, each with the error.
     #[serde(default)]
     pub unreadable: BTreeMap<String, String>,
+    /// Whether it is a replica that lets no client in yet.
+    #[serde(default)]
+    pub refuses_logins: bool,
     /// Whether its store reaches its log node, and that reaches a leader.
     pub in_touch: bool,
     /// The size of its log's files.
@@ -353,6 +356,7 @@ impl MemberReport {
             is_paced: primary.is_some_and(|store| store.is_paced),
             is_changing_schema: store.is_some_and(|store| store.is_changing_schema),
             unreadable: store.map(|store| store.unreadable.clone()).unwrap_or_default(),
+            refuses_logins: store.is_some_and(|store| store.refuses_logins),
             in_touch: log
                 .is_some_and(|log| log.leader.is_some() && (log.store.is_some() || !kind.has_store()))
                 && !matches!(obstacle, Some(Obstacle::NoLeader | Obstacle::CutOff)),
@@ -382,6 +386,7 @@ impl MemberReport {
             _ if self.lacks_vote() => "without a vote".into(),
             _ if !self.in_touch => "out of touch".into(),
             _ if self.disks.is_full() => "out of disk".into(),
+            _ if self.refuses_logins => "refusing logins".into(),
             (Role::Primary, _) => "holding writes back".into(),
             _ => "not ready to take over".into(),
         })
@@ -412,6 +417,7 @@ impl MemberReport {
         serves
             && self.holdup.is_none()
             && self.unreadable.is_empty()
+            && !self.refuses_logins
             && !self.lacks_vote()
             && self.in_touch
             && self.progress.is_none()

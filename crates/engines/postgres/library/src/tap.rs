@@ -67,6 +67,7 @@ pub fn run() -> ! {
             last_round = (memory.door(), Instant::now());
             // They get no further answer, and would keep their connections from the writers.
             memory.outlived_sessions().for_each(process::terminate);
+            memory.takes_logins.store(server::takes_logins().into(), SeqCst);
         }
     }
 }

@@ -38,6 +38,8 @@ pub struct Memory {
     pub flushed: SharedLsn,
     /// How far a standby had replayed when the tap last looked. It moves even before the standby admits sessions.
     pub replayed: SharedLsn,
+    /// Set once the server itself takes logins. A standby does only when it knows all transactions that are open.
+    pub takes_logins: AtomicU32,
 
     /// The last round of confirming the epoch that a session needs. Rounds are numbered from 1, and do not overlap.
     pub asked: AtomicU64,

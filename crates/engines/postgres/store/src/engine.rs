@@ -5,10 +5,12 @@ use std::io::{self, Read, Write};
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::net::{Shutdown, shutdown};
 use synod_config::Config;
-use synod_runtime::{Closed, Engine, Fault, NoBinlog, Streaming};
+use synod_postgres_shared::Door;
+use synod_runtime::{Closed, Engine, EngineReport, Fault, NoBinlog, Streaming};
 use synod_types::{Batch, Epoch, Position, Tip};
 
 use crate::damage::scrub;
@@ -122,6 +124,17 @@ impl Engine for Postgres {
 
     fn has_pulse(&self) -> bool {
         self.instance().is_none_or(|it| it.server.memory().take_pulse())
+    }
+
+    fn report(&self) -> EngineReport {
+        let Some(memory) = self.instance().map(|it| it.server.memory()) else {
+            return EngineReport::default();
+        };
+        EngineReport {
+            refuses_logins: matches!(memory.door(), Door::Replica(_))
+                && memory.takes_logins.load(SeqCst) == 0,
+            ..EngineReport::default()
+        }
     }
 
     fn promote(&self, epoch: Epoch, tip: Tip) -> (WalTerm, ()) {

@@ -96,6 +96,9 @@ pub struct StoreStatus {
     /// See [`EngineReport::schema_build`](crate::EngineReport::schema_build).
     #[serde(default, with = "Added::<849>")]
     pub schema_build: Option<crate::SchemaBuild>,
+    /// See [`EngineReport::refuses_logins`](crate::EngineReport::refuses_logins).
+    #[serde(default, with = "Added::<1731>")]
+    pub refuses_logins: bool,
 }
 
 /// The histogram `synod_store_commit_seconds` since the store started, in microseconds.

@@ -158,6 +158,7 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
         is_changing_schema: report.is_changing_schema,
         schema_build: report.schema_build,
         unreadable: report.unreadable_tables,
+        refuses_logins: report.refuses_logins,
         void_changes: report.void_changes,
         doubts_its_accounts: engine.doubts_its_accounts(),
         is_fresh: lag.is_fresh,

@@ -75,6 +75,12 @@ pub fn is_in_recovery() -> bool {
     unsafe { pg::RecoveryInProgress() }
 }
 
+/// Whether the postmaster has been told to let clients in.
+pub fn takes_logins() -> bool {
+    // SAFETY: it only reads shared memory.
+    !is_in_recovery() || unsafe { pg::HotStandbyActive() }
+}
+
 /// Whether this process may hold one of the locks without which no WAL can be inserted or written.
 pub fn is_in_critical_section() -> bool {
     // SAFETY: it is a plain counter, which the server declares as volatile.

@@ -2,7 +2,6 @@
 is restarted. Once status calls the cluster healthy, that replica must serve.
 
 It refuses every login for as long as the batch runs, while status shows it as a replica with no lag. The control's batch has 10 savepoints.
-It is played on request.
 """
 
 import signal

@@ -4,8 +4,7 @@ A transaction on the primary has written under 100 savepoints, as a loop with an
 After a checkpoint, a replica is restarted in good order.
 
 Expected: it serves again, or status says that it does not.
-Happens: 57P03 for every login, while status calls the cluster healthy and that member a replica without lag. The control has 10 savepoints.
-It is played on request.
+The bug: 57P03 for every login, while status calls the cluster healthy and that member a replica without lag. The control has 10 savepoints.
 """
 
 import signal
