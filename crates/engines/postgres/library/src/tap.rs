@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use synod_postgres_shared::{Bell, Inheritance, Lsn};
+use synod_postgres_shared::{Bell, Door, Inheritance, Lsn};
 
 use crate::ffi::{process, server, wal};
 use crate::session::visibility;
@@ -68,6 +68,10 @@ pub fn run() -> ! {
             // They get no further answer, and would keep their connections from the writers.
             memory.outlived_sessions().for_each(process::terminate);
             memory.takes_logins.store(server::takes_logins().into(), SeqCst);
+            // An operator's pause must keep the member neither from taking over, nor from catching up to take logins again.
+            if memory.follows_another.load(SeqCst) == 0 || memory.door() == Door::Closed {
+                server::resume_replay();
+            }
         }
     }
 }

@@ -24,6 +24,7 @@ use crate::{Error, Postgres};
 const MOST_CALL_BYTES: u64 = 256;
 /// The pause after a call could not be accepted, as for lack of descriptors.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const NEWS_EVERY: Duration = Duration::from_millis(100);
 const IDLE_WAKE_EVERY: Duration = Duration::from_secs(1);
 
 /// Sessions that wake each other gain only if they find idle cores. See journal/postgres-tail.md.
@@ -65,9 +66,20 @@ async fn follow_roles(runtime: &Runtime<Postgres>, config: &Config) -> io::Resul
             () = admission.ended() => {}
             Err(error) = take_calls(instance, runtime, &admission) => instance.fail(Error::from(error).into()),
             () = reload_on_hangups => {}
+            () = exchange_news(instance, runtime) => {}
         }
         instance.server.memory().set_door(Door::Closed);
         admission.ended().await;
+    }
+}
+
+/// Tells the server whether the cluster needs a primary.
+async fn exchange_news(instance: &Instance, runtime: &Runtime<Postgres>) {
+    let memory = instance.server.memory();
+    loop {
+        let follows_another = runtime.lease_holder().is_some_and(|(member, _)| member != instance.member);
+        memory.follows_another.store(follows_another.into(), SeqCst);
+        tokio::time::sleep(NEWS_EVERY).await;
     }
 }
 

@@ -162,6 +162,7 @@ unsafe extern "C" fn on_utility(
     unsafe {
         let plan = super::utility::made_lasting(plan);
         let node = (*plan).utilityStmt;
+        or_raise(super::store_role::check(node));
         // It reads a table without the executor.
         if (*node).type_ == pg::T_CopyStmt {
             or_raise(session::functions::check_not_behind(true));

@@ -27,6 +27,7 @@ mod sleeping;
 pub mod snapshot;
 pub mod socket;
 mod sql;
+mod store_role;
 mod sums;
 mod utility;
 pub mod wal;

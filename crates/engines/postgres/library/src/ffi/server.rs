@@ -81,6 +81,16 @@ pub fn takes_logins() -> bool {
     !is_in_recovery() || unsafe { pg::HotStandbyActive() }
 }
 
+/// Ends any pause of replay.
+pub fn resume_replay() {
+    // SAFETY: these only use a field of shared memory, as `pg_wal_replay_resume` does.
+    unsafe {
+        if pg::GetRecoveryPauseState() != pg::RECOVERY_NOT_PAUSED {
+            pg::SetRecoveryPause(false);
+        }
+    }
+}
+
 /// Whether this process may hold one of the locks without which no WAL can be inserted or written.
 pub fn is_in_critical_section() -> bool {
     // SAFETY: it is a plain counter, which the server declares as volatile.

@@ -6,7 +6,6 @@
   report. Then the primary is lost. Seen: nobody takes over. A stock standby ends the pause when it is promoted.
 
 Expected: the statement is refused, or the cluster recovers unaided. With `control` it is left out.
-It is played on request.
 
 More cases: pause
 """
