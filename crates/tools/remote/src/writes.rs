@@ -44,7 +44,10 @@ fn on_holdup(member: &MemberReport) -> Option<String> {
         HoldupCause::Log => "Check the log nodes' disks, and the network between them.".into(),
         HoldupCause::Store => format!("Check member {id}'s disk, or run `synod switchover`."),
         HoldupCause::Lock => {
-            format!("SHOW PROCESSLIST on member {id} lists the sessions. KILL the one that holds it.")
+            format!(
+                "SHOW PROCESSLIST on member {id} lists the sessions. KILL the one that holds it. On PostgreSQL, use \
+                 pg_blocking_pids and pg_terminate_backend."
+            )
         }
         HoldupCause::Connections => "Close some, or raise `store.max_connections`.".into(),
         HoldupCause::Setting => format!("Turn it off on member {id} with SET GLOBAL."),

@@ -7,6 +7,7 @@
 //! - `session` lets clients in, follows their transactions, and answers Synod's SQL functions.
 //! - `turns` lets only a few writers run at once. `spinning` and `huge_pages` are also there only for speed.
 //! - `pages` stops a server whose disk has lost a write, a page or the end of a file.
+//! - `holdups` tells the store when writes wait for a lock or for a connection.
 //! - `patience` ends a session that is in others' way while it waits for its client.
 //! - `pulse` shows the store that the server is not frozen, and kills a postmaster that hangs.
 //! - `store` is the link to the store process, with the waits that all of these use.
@@ -23,6 +24,7 @@ mod barrier;
 #[allow(unsafe_code)]
 mod ffi;
 mod gate;
+mod holdups;
 mod huge_pages;
 mod pages;
 mod patience;

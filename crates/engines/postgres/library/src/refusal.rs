@@ -19,6 +19,7 @@ impl SqlState {
     pub const SERIALIZATION_FAILURE: Self = Self(b"40001");
     pub const OUT_OF_RESOURCES: Self = Self(b"53000");
     pub const DISK_FULL: Self = Self(b"53100");
+    pub const TOO_MANY_CONNECTIONS: Self = Self(b"53300");
     pub const NOT_READY: Self = Self(b"55000");
     pub const TIMED_OUT: Self = Self(b"55P03");
     pub const TERMINATED: Self = Self(b"57P01");

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use synod_postgres_shared::{Bell, Door, Inheritance, Lsn};
 
 use crate::ffi::{process, server, wal};
+use crate::holdups::Holdups;
 use crate::session::visibility;
 use crate::{planted, store};
 
@@ -26,6 +27,7 @@ pub fn run() -> ! {
     let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
     let (mut sent, mut to, mut hidden) = (Lsn(0), Lsn(0), None);
     let mut signalled = None;
+    let mut holdups = Holdups::default();
     let mut last_round = (memory.door(), Instant::now());
     loop {
         // All requests wait for a chosen commit that its process does not show.
@@ -68,6 +70,7 @@ pub fn run() -> ! {
             // They get no further answer, and would keep their connections from the writers.
             memory.outlived_sessions().for_each(process::terminate);
             memory.takes_logins.store(server::takes_logins().into(), SeqCst);
+            holdups.look();
             // An operator's pause must keep the member neither from taking over, nor from catching up to take logins again.
             if memory.follows_another.load(SeqCst) == 0 || memory.door() == Door::Closed {
                 server::resume_replay();

@@ -65,6 +65,15 @@ pub struct Memory {
     /// Set once a checkpoint has written all pages that were replayed after the last crash.
     pub has_whole_pages: AtomicU32,
 
+    /// Counts the logins that were refused because all connections were taken.
+    pub refused_logins: AtomicU64,
+    /// Set if a session has committed a write since the tap last looked.
+    pub has_committed: AtomicU32,
+    /// How long some write has been waiting for a lock, with no commit meanwhile.
+    pub locked_ms: AtomicU64,
+    /// How long one login after another has been refused, with no commit meanwhile.
+    pub crowded_ms: AtomicU64,
+
     /// Evidence for the trial of the hooks: how far the barrier has let WAL through.
     pub barrier_passed: SharedLsn,
     /// Evidence for the same trial: how many new relations have waited for the log.

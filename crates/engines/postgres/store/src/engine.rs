@@ -5,12 +5,14 @@ use std::io::{self, Read, Write};
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use rustix::net::{Shutdown, shutdown};
 use synod_config::Config;
 use synod_postgres_shared::Door;
-use synod_runtime::{Closed, Engine, EngineReport, Fault, NoBinlog, Streaming};
+use synod_runtime::{Closed, Engine, EngineReport, Fault, Holdup, HoldupCause, NoBinlog, Streaming};
 use synod_types::{Batch, Epoch, Position, Tip};
 
 use crate::damage::scrub;
@@ -130,7 +132,10 @@ impl Engine for Postgres {
         let Some(memory) = self.instance().map(|it| it.server.memory()) else {
             return EngineReport::default();
         };
+        let after = |ms: &AtomicU64, cause| Holdup::after(Duration::from_millis(ms.load(SeqCst)), cause);
         EngineReport {
+            holdup: after(&memory.locked_ms, HoldupCause::Lock)
+                .or(after(&memory.crowded_ms, HoldupCause::Connections)),
             refuses_logins: matches!(memory.door(), Door::Replica(_))
                 && memory.takes_logins.load(SeqCst) == 0,
             ..EngineReport::default()

@@ -12,7 +12,7 @@ use super::{effects, interposed, pg, reading, socket, wal, yielding};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
-use crate::{gate, huge_pages, pulse, session, spinning, store, tap, turns};
+use crate::{gate, holdups, huge_pages, pulse, session, spinning, store, tap, turns};
 
 static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
 static mut NEXT_TRANSACTION_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
@@ -137,6 +137,12 @@ pub(super) extern "C" fn on_exit(_: c_int, _: pg::Datum) {
 }
 
 extern "C" fn on_transaction(event: pg::XactEvent, _: *mut c_void) {
+    if matches!(event, pg::XACT_EVENT_COMMIT | pg::XACT_EVENT_PREPARE)
+        && session::slot().is_some()
+        && super::server::has_xid()
+    {
+        holdups::note_commit();
+    }
     match event {
         pg::XACT_EVENT_PRE_COMMIT => or_raise(transaction::before(End::Committed)),
         pg::XACT_EVENT_PRE_PREPARE => or_raise(transaction::before(End::Prepared)),
@@ -262,6 +268,15 @@ unsafe extern "C" fn on_log(error: *mut pg::ErrorData) {
             if memory.fatal_error.compare_exchange(0, code as u32, SeqCst, SeqCst).is_ok() {
                 memory.has_failed_in_redo.store(is_redo.into(), SeqCst);
             }
+        }
+        // The limits of a role and of a database have the same code.
+        if level == pg::FATAL
+            && (*error).sqlerrcode == SqlState::TOO_MANY_CONNECTIONS.packed()
+            && pg::MyBackendType != pg::B_WAL_SENDER
+            && !(*error).message_id.is_null()
+            && !CStr::from_ptr((*error).message_id).to_bytes().starts_with(b"too many connections for")
+        {
+            store::memory().refused_logins.fetch_add(1, SeqCst);
         }
         // A router sends a probe for each of its clients.
         if [probe::IS_PRIMARY, probe::IS_REPLICA, probe::IS_NEITHER]

@@ -196,6 +196,21 @@ pub fn waits_for_lock(index: usize) -> bool {
     unsafe { !(&raw const (*(*pg::ProcGlobal).allProcs.add(index)).waitLock).read_volatile().is_null() }
 }
 
+/// Whether any client waits for a row, or for a table that it would not only read or vacuum.
+pub fn has_waiting_writer() -> bool {
+    // SAFETY: the clients' entries come first, and exist for as long as the server does. The fields are plain numbers,
+    // which may change meanwhile.
+    (0..unsafe { pg::MaxConnections } as usize).any(|index| unsafe {
+        let other = (*pg::ProcGlobal).allProcs.add(index);
+        let mode = (&raw const (*other).waitLockMode).read_volatile() as u32;
+        match (&raw const (*other).wait_event_info).read_volatile() ^ pg::PG_WAIT_LOCK {
+            _ if !waits_for_lock(index) => false,
+            pg::LOCKTAG_RELATION => !matches!(mode, pg::AccessShareLock | pg::ShareUpdateExclusiveLock),
+            kind => matches!(kind, pg::LOCKTAG_TUPLE | pg::LOCKTAG_TRANSACTION),
+        }
+    })
+}
+
 /// What this process says that it waits for, or 0.
 pub(super) fn wait_event() -> u32 {
     // SAFETY: only this process writes the field.

@@ -4,10 +4,9 @@ Steps: one session holds a lock for which all writers wait. With the case `conne
 connections instead. Nothing commits for 15 s.
 
 Expected: status names "a session's lock" or "a lack of connections", as "Writes held up" in incidents.md says.
-Seen: `healthy`, `/health` passes, and `synod_store_writes_held_seconds` is 0, so `SynodWritesHeldUp` cannot fire.
+The bug: `healthy`, `/health` passes, and `synod_store_writes_held_seconds` is 0, so `SynodWritesHeldUp` cannot fire.
 
 With `control` the same is done on MariaDB.
-It is played on request.
 
 More cases: connections
 """
