@@ -28,12 +28,15 @@ impl Monitor {
     /// Polls every member, within [`ANSWER_WITHIN`]. The pace of catching up is measured from the last poll.
     pub async fn poll(&mut self) -> (ClusterPoll, ClusterReport) {
         let began = Instant::now();
-        let poll = self.remote.poll_over(&mut self.connections, ANSWER_WITHIN).await;
+        let (poll, trouble) = tokio::join!(
+            self.remote.poll_over(&mut self.connections, ANSWER_WITHIN),
+            self.remote.router_trouble(ANSWER_WITHIN)
+        );
         let report = match &self.last {
             Some((then, before)) => ClusterReport::after(before, began - *then, &poll),
             None => ClusterReport::of(&poll),
         };
         self.last = Some((began, report.clone()));
-        (poll, report)
+        (poll, report.with_router(trouble))
     }
 }

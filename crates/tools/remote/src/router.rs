@@ -29,30 +29,11 @@ impl Remote {
         limit: Duration,
         report: impl Future<Output = ClusterReport>,
     ) -> ClusterReport {
-        let (mut report, trouble) = tokio::join!(report, self.router_trouble(limit));
-        // Without a primary there is more urgent advice.
-        if let Some(trouble) = trouble.filter(|_| report.primary.is_some()) {
-            report.health = Health::Unavailable;
-            report.advice.insert(
-                0,
-                format!("No writes through the router: {trouble}. Start it again, as `synod up` does, or remove `router.out` and \
-                     `router.pid` if none is meant to run here."),
-            );
-            report.router_error = Some(trouble);
-        } else if report.has_lost_routers && report.primary.is_some() {
-            // Clients may reach the members by themselves, so this is not known to be an outage.
-            report.health = report.health.min(Health::Degraded);
-            report.advice.insert(
-                0,
-                "No writes through the router: the log nodes have had one, and none is connected now. Start it again. If none \
-                 is meant to run, this ends once each log node has restarted."
-                    .into(),
-            );
-        }
-        report
+        let (report, trouble) = tokio::join!(report, self.router_trouble(limit));
+        report.with_router(trouble)
     }
 
-    async fn router_trouble(&self, limit: Duration) -> Option<String> {
+    pub(crate) async fn router_trouble(&self, limit: Duration) -> Option<String> {
         let RouterConfig { listen, metrics, .. } = RouterConfig::load(self.router.as_ref()?).ok()?;
         let ask = async {
             let mut stream = TcpStream::connect(metrics.unwrap_or(listen)).await?;
@@ -67,5 +48,31 @@ impl Remote {
             Ok(answer) => answer.err().map(|_| format!("it is down at {listen}")),
             Err(_) => Some(format!("it is frozen at {listen}")),
         }
+    }
+}
+
+impl ClusterReport {
+    /// Adds the `trouble` of the router in this folder, or else that the members have lost theirs.
+    pub(crate) fn with_router(mut self, trouble: Option<String>) -> Self {
+        // Without a primary there is more urgent advice.
+        if let Some(trouble) = trouble.filter(|_| self.primary.is_some()) {
+            self.health = Health::Unavailable;
+            self.advice.insert(
+                0,
+                format!("No writes through the router: {trouble}. Start it again, as `synod up` does, or remove `router.out` and \
+                     `router.pid` if none is meant to run here."),
+            );
+            self.router_error = Some(trouble);
+        } else if self.has_lost_routers && self.primary.is_some() {
+            // Clients may reach the members by themselves, so this is not known to be an outage.
+            self.health = self.health.min(Health::Degraded);
+            self.advice.insert(
+                0,
+                "No writes through the router: the log nodes have had one, and none is connected now. Start it again. If none \
+                 is meant to run, this ends once each log node has restarted."
+                    .into(),
+            );
+        }
+        self
     }
 }
