@@ -23,6 +23,9 @@ use crate::folder::open_folder::OpenFolder;
 /// The port in the name of the socket at which the store poses as a WAL sender. Nobody serves SQL on it.
 const SENDER_PORT: u16 = 1;
 
+/// The server follows includes no deeper.
+const MOST_INCLUDE_DEPTH: u32 = 10;
+
 /// What the promises rest on. These go on the command line, where neither a file nor `ALTER SYSTEM` can change them.
 const PINNED: &str = "fsync=on full_page_writes=on wal_sync_method=fdatasync restart_after_crash=off data_sync_retry=off \
     zero_damaged_pages=off ignore_checksum_failure=off ignore_invalid_pages=off \
@@ -181,7 +184,40 @@ fn checked_options(file: &Path) -> Result<Vec<u8>, Error> {
             line.trim()
         )));
     }
+    refuse_login_rules(file, &options, MOST_INCLUDE_DEPTH)?;
     Ok(options)
+}
+
+/// The server would ignore the operator's own rules, and admit whom they reject. It names an unreadable include itself.
+fn refuse_login_rules(file: &Path, options: &[u8], depth: u32) -> Result<(), Error> {
+    for line in String::from_utf8_lossy(options).lines() {
+        let (name, value) = setting_in(line);
+        let path = file.with_file_name(value);
+        let included = match name.as_str() {
+            "hba_file" | "ident_file" => {
+                return Err(Error::Refused(format!(
+                    "{} sets `{name}`, but Synod makes the rules for logins, and lets in every role that gives its password. \
+                     Remove that line, and bar roles with NOLOGIN, REVOKE CONNECT or a firewall",
+                    file.display()
+                )));
+            }
+            _ if depth == 0 => continue,
+            "include" | "include_if_exists" => vec![path],
+            "include_dir" => {
+                let entries = fs::read_dir(path).into_iter().flatten().flatten();
+                let visible = entries.filter(|it| !it.file_name().as_encoded_bytes().starts_with(b"."));
+                visible
+                    .map(|it| it.path())
+                    .filter(|it| it.extension().is_some_and(|it| it == "conf"))
+                    .collect()
+            }
+            _ => continue,
+        };
+        for file in included {
+            refuse_login_rules(&file, &fs::read(&file).unwrap_or_default(), depth - 1)?;
+        }
+    }
+    Ok(())
 }
 
 /// Fails for the files that the store refuses for itself.
@@ -207,11 +243,21 @@ fn certificate_for_sql(tls: &TlsFiles) -> Result<Certificate, Error> {
     Ok(Certificate { certificate: text(&tls.cert)?, key })
 }
 
+/// The name that a line of options sets, in lower case, and its value.
+fn setting_in(line: &str) -> (String, &str) {
+    const GAPS: [char; 3] = [' ', '\t', '='];
+    let (name, rest) =
+        line.trim_start().split_at(line.trim_start().find([' ', '\t', '=', '\'']).unwrap_or(0));
+    let rest = rest.trim_start_matches(GAPS);
+    let value = rest.strip_prefix('\'').map_or(rest.split(GAPS).next(), |quoted| quoted.split('\'').next());
+    (name.to_ascii_lowercase(), value.unwrap_or_default())
+}
+
 fn is_relative_include(line: &str) -> bool {
-    let mut words = line.split([' ', '\t', '=', '\'']).filter(|word| !word.is_empty());
-    let name = words.next().unwrap_or_default().to_ascii_lowercase();
+    let (name, path) = setting_in(line);
     ["include", "include_if_exists", "include_dir"].contains(&name.as_str())
-        && words.next().is_some_and(|path| !path.starts_with('/'))
+        && !path.is_empty()
+        && !path.starts_with('/')
 }
 
 fn read(file: &Path) -> Result<Vec<u8>, Error> {
