@@ -53,6 +53,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     HotStandbyActive \
     AlterRoleStmt DropRoleStmt RenameStmt defGetBoolean get_rolespec_name GetRecoveryPauseState SetRecoveryPause \
     MaxConnections PG_WAIT_LOCK LockTagType ShareUpdateExclusiveLock \
+    STATUS_EOF \
     VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet \
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \

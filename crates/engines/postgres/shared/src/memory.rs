@@ -65,6 +65,8 @@ pub struct Memory {
     /// Set once a checkpoint has written all pages that were replayed after the last crash.
     pub has_whole_pages: AtomicU32,
 
+    /// The wrong names and passwords that the store has yet to count.
+    pub denied_logins: AtomicU64,
     /// Counts the logins that were refused because all connections were taken.
     pub refused_logins: AtomicU64,
     /// Set if a session has committed a write since the tap last looked.

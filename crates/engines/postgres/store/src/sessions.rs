@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use synod_config::Config;
 use synod_postgres_shared::{Answer, Bell, Call, Door};
 use synod_runtime::{Admission, Fault, Runtime};
-use synod_telemetry::Metrics;
+use synod_telemetry::{Counter, Metrics};
 use synod_types::codec;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -33,16 +33,22 @@ static HAS_CORES_FOR_RELAYS: LazyLock<bool> =
 
 /// Runs a member's store until `stop` completes, or until it cannot go on.
 pub async fn serve(config: &Config, stop: impl Future<Output = ()>) -> Result<(), synod_runtime::Error> {
-    let runtime = Runtime::<Postgres>::start(config, Metrics::new()).await?;
+    let metrics = Metrics::new();
+    let denied = metrics.counter("synod_sql_denied_logins_total", "Wrong names or passwords");
+    let runtime = Runtime::<Postgres>::start(config, metrics).await?;
     tokio::select! {
         // Sessions are served until the lease is handed over, so that every commit in flight is answered.
         stopped = async { stop.await; runtime.shut_down().await } => stopped,
         failure = runtime.failed() => Err(failure),
-        Err(error) = follow_roles(&runtime, config) => Err(error.into()),
+        Err(error) = follow_roles(&runtime, config, &denied) => Err(error.into()),
     }
 }
 
-async fn follow_roles(runtime: &Runtime<Postgres>, config: &Config) -> io::Result<Infallible> {
+async fn follow_roles(
+    runtime: &Runtime<Postgres>,
+    config: &Config,
+    denied: &Counter,
+) -> io::Result<Infallible> {
     let (mut roles, mut hangups, mut stretch) = (runtime.watch_role(), signal(SignalKind::hangup())?, 0_u32);
     loop {
         let Ok(admission) = runtime.admit() else {
@@ -66,19 +72,20 @@ async fn follow_roles(runtime: &Runtime<Postgres>, config: &Config) -> io::Resul
             () = admission.ended() => {}
             Err(error) = take_calls(instance, runtime, &admission) => instance.fail(Error::from(error).into()),
             () = reload_on_hangups => {}
-            () = exchange_news(instance, runtime) => {}
+            () = exchange_news(instance, runtime, denied) => {}
         }
         instance.server.memory().set_door(Door::Closed);
         admission.ended().await;
     }
 }
 
-/// Tells the server whether the cluster needs a primary.
-async fn exchange_news(instance: &Instance, runtime: &Runtime<Postgres>) {
+/// Tells the server whether the cluster needs a primary, and counts the logins that it has denied.
+async fn exchange_news(instance: &Instance, runtime: &Runtime<Postgres>, denied: &Counter) {
     let memory = instance.server.memory();
     loop {
         let follows_another = runtime.lease_holder().is_some_and(|(member, _)| member != instance.member);
         memory.follows_another.store(follows_another.into(), SeqCst);
+        denied.add(memory.denied_logins.swap(0, SeqCst));
         tokio::time::sleep(NEWS_EVERY).await;
     }
 }

@@ -128,6 +128,8 @@ unsafe extern "C" fn on_login(port: *mut pg::Port, status: c_int) {
         if status == pg::STATUS_OK as c_int {
             or_raise(session::admit(pg::get_role_oid((*port).user_name, true)));
             super::own_session::after_authentication(&*port);
+        } else if status != pg::STATUS_EOF {
+            session::deny();
         }
     }
 }

@@ -3,7 +3,7 @@
 Steps: give the primary ten wrong passwords, one after the other.
 
 Expected: "A wrong password is logged, and answered after half a second", and the alert's metric counts them.
-Seen: each is answered at once, and the store has no `synod_sql_denied_logins_total`.
+The bug: each is answered at once, and the store has no `synod_sql_denied_logins_total`.
 
 With `control` the same is done on MariaDB.
 """
