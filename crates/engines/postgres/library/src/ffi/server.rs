@@ -217,6 +217,15 @@ pub(super) fn wait_event() -> u32 {
     unsafe { pg::MyProc.as_ref().map_or(0, |own| own.wait_event_info) }
 }
 
+/// Whether a process that is about to sleep waits for a client that has not proved who it is.
+pub fn waits_for_credentials() -> bool {
+    // SAFETY: these are plain variables. Until it has an entry, such a process waits for nothing but its client.
+    unsafe {
+        pg::ClientAuthInProgress
+            && (pg::MyProc.is_null() || wait_event() == pg::WAIT_EVENT_CLIENT_READ || waits_to_write())
+    }
+}
+
 /// Whether this process waits for its client to read.
 pub fn waits_to_write() -> bool {
     wait_event() == pg::WAIT_EVENT_CLIENT_WRITE
