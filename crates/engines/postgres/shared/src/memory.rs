@@ -38,6 +38,8 @@ pub struct Memory {
     pub flushed: SharedLsn,
     /// How far a standby had replayed when the tap last looked. It moves even before the standby admits sessions.
     pub replayed: SharedLsn,
+    /// How often in a row replay has rejected the record after that.
+    pub rejections: AtomicU32,
     /// Set while the store knows that another member is the primary.
     pub follows_another: AtomicU32,
     /// Set once the server itself takes logins. A standby does only when it knows all transactions that are open.

@@ -39,6 +39,9 @@ const SILENT_AFTER: Duration = Duration::from_millis(500);
 /// The files are checked this often, unless that would take more than a hundredth of the time.
 const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
 const CHECK_FILES_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
+/// A standby that rejects a record tries it again 50 times a second.
+const MOST_REJECTIONS: u32 = 20;
+const WATCH_REPLAY_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Instance {
     pub member: MemberId,
@@ -168,6 +171,22 @@ impl Instance {
                 }
                 thread::sleep((began.elapsed() * 100).clamp(CHECK_FILES_EVERY, CHECK_FILES_AT_LEAST_EVERY));
             }
+        });
+        instance.spawn("replay watch", |it| {
+            let (memory, mut last) = (it.server.memory(), 0);
+            while !memory.is_over() {
+                let (rejections, replayed) = (memory.rejections.load(SeqCst), memory.replayed.get());
+                let goes_on = std::mem::replace(&mut last, rejections) < rejections;
+                if goes_on
+                    && rejections >= MOST_REJECTIONS
+                    && replayed < it.feed.backlog.lock().received().lsn
+                {
+                    let why = format!("PostgreSQL keeps rejecting the WAL after {replayed}");
+                    return Err(Fault::Stalled { why, is_shortage: false });
+                }
+                thread::sleep(WATCH_REPLAY_EVERY);
+            }
+            Ok(())
         });
         instance.spawn("pulse", |it| {
             // Other rows may take the folder's place once this is closed.

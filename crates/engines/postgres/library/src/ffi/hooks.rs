@@ -257,6 +257,9 @@ unsafe extern "C" fn on_log(error: *mut pg::ErrorData) {
     unsafe {
         let (level, is_redo) = ((*error).elevel as u32, pg::MyBackendType == pg::B_STARTUP);
         let is_vital = is_redo || !pg::IsUnderPostmaster;
+        if is_redo {
+            super::redo::note_message(&*error);
+        }
         // Any user can raise an error with this code, but not from this file.
         let is_damaged_page = level >= pg::ERROR
             && (*error).sqlerrcode == SqlState::DATA_CORRUPTED.packed()

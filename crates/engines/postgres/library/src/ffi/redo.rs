@@ -2,8 +2,10 @@
 //!
 //! A stock server makes a checkpoint as it stops, and so seldom replays anything twice. A member does that at every start.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
 
 use synod_postgres_shared::{Lsn, PAGE_BYTES};
 
@@ -203,6 +205,21 @@ pub(super) unsafe fn or_no_commit_times(file: c_int, to: *mut c_void, length: us
         }
     }
     read
+}
+
+/// Counts how often replay has said that the next record is invalid. It says so once at the end of its files too.
+pub(super) unsafe fn note_message(message: &pg::ErrorData) {
+    thread_local! {
+        static REJECTED_AFTER: Cell<Lsn> = const { Cell::new(Lsn(0)) };
+    }
+    // SAFETY: the name is a C string.
+    let is_from_reader =
+        !message.funcname.is_null() && unsafe { CStr::from_ptr(message.funcname) } == c"ReadRecord";
+    if is_from_reader && message.elevel == pg::LOG as c_int {
+        let (rejections, replayed) = (&store::memory().rejections, wal::replayed());
+        let earlier = if REJECTED_AFTER.replace(replayed) == replayed { rejections.load(SeqCst) } else { 0 };
+        rejections.store(earlier + 1, SeqCst);
+    }
 }
 
 /// The code by which the store is to judge an error. The server calls any `errno` that it does not know an internal error.
