@@ -4,6 +4,7 @@
 //! A storage engine keeps no log of its own. Each [`Update`] is atomic and records the last transaction
 //! in it, so after a crash the engine holds some whole prefix of the log and knows which.
 
+mod bad_sector;
 mod ceilings;
 mod check;
 mod cold;

@@ -205,9 +205,9 @@ impl StorageEngine for Rocks {
         let mut resume = Some(Vec::new());
         while let Some(from) = resume {
             self.link_files(&copy)?;
-            let step = scrub_step(&copy, &from, pace);
+            let step = scrub_step(&copy, &from, pace).map_err(classify);
             remove_scrub_folders(&self.dir);
-            resume = self.shared.with(|_| step.map_err(classify))?;
+            resume = self.shared.with(|_| step)?;
         }
         Ok(())
     }
@@ -382,7 +382,7 @@ pub(super) fn classify(error: rocksdb::Error) -> Fault {
 /// Tells damage, which a peer's checkpoint repairs, from a full disk and from one that is failing.
 pub(super) fn classify_message(text: String) -> Fault {
     // RocksDB calls a missing file an I/O error, and a damaged footer or CURRENT all sorts of things.
-    if !text.starts_with("IO error") || text.contains("No such file") {
+    if !text.starts_with("IO error") || text.contains("No such file") || super::bad_sector::explains(&text) {
         Fault::Corrupt(text)
     } else if text.contains("No space left") || text.contains("quota exceeded") {
         Fault::Full(text)

@@ -3,9 +3,8 @@
 Steps: stop a replica's store. From then on, reads of one 4 KiB block of its largest table file give EIO, as a bad sector
 does. Every other read and every write works. Start the store whenever it is not running, as systemd would.
 Expected: "Damaged files are repaired from peers unaided" (incidents.md; guarantees 3 and 17).
-Happens: its scrub meets the block, and it exits with "the store's disk failed", again and again.
+The bug: its scrub meets the block, and it exits with "the store's disk failed", again and again.
 With `control` that block reads as zeros instead, and the member is rebuilt.
-It is played on request.
 """
 
 from logkit import *
