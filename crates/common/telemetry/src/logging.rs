@@ -73,7 +73,11 @@ impl Queue {
         let counts = Arc::new(Counts::default());
         let shared = counts.clone();
         let writer = thread::Builder::new().name("logging".into());
-        writer.spawn(move || drain(queued, out, &shared)).expect("cannot start the logging thread");
+        if let Err(error) = writer.spawn(move || drain(queued, out, &shared)) {
+            // A panic's hook would wait for this very queue.
+            writeln!(io::stderr(), "error: cannot start a thread ({error}); raise the limit on tasks").ok();
+            std::process::exit(1);
+        }
         Self { lines, counts }
     }
 }

@@ -4,8 +4,7 @@
 2. After 4 s the limit is lifted. Whatever exits is started again, as by the supplied units.
 
 Expected: the log node exits or waits, and the cluster is well soon after the limit is gone.
-What happens: it neither runs nor exits, so nothing restarts it. With `control` the limit is high enough.
-It is played on request.
+The bug: it neither runs nor exits, so nothing restarts it. With `control` the limit is high enough.
 """
 
 import os
