@@ -55,6 +55,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     MaxConnections PG_WAIT_LOCK LockTagType ShareUpdateExclusiveLock \
     STATUS_EOF \
     ClientAuthInProgress \
+    WaitEventIO \
     VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet \
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \

@@ -9,6 +9,7 @@
 //! - `pages` stops a server whose disk has lost a write, a page or the end of a file.
 //! - `holdups` tells the store when writes wait for a lock or for a connection.
 //! - `patience` ends a session that is in others' way while it waits for its client.
+//! - `spilling` keeps temporary files out of the disk's reserve.
 //! - `pulse` shows the store that the server is not frozen, and kills a postmaster that hangs.
 //! - `store` is the link to the store process, with the waits that all of these use.
 //! - `ffi` is the only unsafe code. It calls the server for the others, and passes the server's calls on to them.
@@ -32,6 +33,7 @@ mod planted;
 mod pulse;
 mod refusal;
 mod session;
+mod spilling;
 mod spinning;
 mod store;
 mod tap;

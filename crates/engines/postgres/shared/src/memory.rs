@@ -59,6 +59,8 @@ pub struct Memory {
     door: AtomicU64,
     is_over: AtomicU32,
     is_disk_full: AtomicU32,
+    /// The value of `store.disk_reserve`.
+    pub disk_reserve: AtomicU64,
     is_last_call: AtomicU32,
     /// The code of the first error that brought the server down, as PostgreSQL packs it.
     pub fatal_error: AtomicU32,

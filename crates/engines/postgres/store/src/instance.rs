@@ -118,6 +118,7 @@ impl Instance {
             &|it| _ = it.args(arguments),
             move |fault| drop(for_exit.set(fault)),
         )?;
+        server.memory().disk_reserve.store(config.store.disk_reserve, SeqCst);
         let instance = Arc::new(Self {
             member: config.member,
             programs,

@@ -12,6 +12,7 @@ use super::interposed::next;
 use super::page_hooks::source;
 use super::{pg, server};
 use crate::pages::{self, checking, noting};
+use crate::spilling;
 
 const PAGE: usize = PAGE_BYTES as usize;
 
@@ -51,7 +52,7 @@ interpose!(lseek, lseek64 = c"lseek" (file: c_int, offset: i64, whence: c_int) -
 
 interpose!(pwritev, pwritev64 = c"pwritev" (file: c_int, parts: *const iovec, count: c_int, offset: i64) -> isize, |write| {
     if count < 1 || pages::with_file(file, |_| ()).is_none() {
-        return write();
+        return check_room(file).map_or_else(|error| or_errno(Err(error)), |()| write());
     }
     let mut done = 0;
     for part in std::slice::from_raw_parts(parts, count as usize) {
@@ -124,6 +125,11 @@ pub(super) fn after_open(path: &CStr, file: c_int) -> c_int {
     file
 }
 
+/// Fails if the server is writing a query's temporary `file`, and has no room for that.
+fn check_room(file: c_int) -> io::Result<()> {
+    if server::wait_event() == pg::WAIT_EVENT_BUFFILE_WRITE { spilling::before_write(file) } else { Ok(()) }
+}
+
 /// Has `write` put `bytes` at `offset`, as `pwrite` does. Whole pages of a file with notes are written in full, or fail.
 pub(super) fn write_noted(
     file: c_int,
@@ -133,7 +139,7 @@ pub(super) fn write_noted(
 ) -> isize {
     let are_pages = bytes.len().is_multiple_of(PAGE) && (offset as u64).is_multiple_of(PAGE_BYTES);
     if !are_pages || pages::with_file(file, |_| ()).is_none() {
-        return write(bytes, offset);
+        return check_room(file).map_or_else(|error| or_errno(Err(error)), |()| write(bytes, offset));
     }
     let written = (offset as u64 / PAGE_BYTES..).zip(bytes.chunks(PAGE)).try_for_each(|(number, page)| {
         let write_page = |mut rest: &[u8]| {

@@ -2,6 +2,8 @@
 
 use std::os::fd::{BorrowedFd, RawFd};
 
+use synod_types::DiskSpace;
+
 /// Exits at once, and tells the client nothing. The postmaster takes that for a crash, and stops the server.
 pub fn vanish() -> ! {
     // SAFETY: `_exit` has no preconditions.
@@ -36,6 +38,17 @@ pub fn has_hung_up(pipe: RawFd) -> bool {
     let mut entry = libc::pollfd { fd: pipe, events: 0, revents: 0 };
     // SAFETY: it is given one live entry.
     unsafe { libc::poll(&mut entry, 1, 0) > 0 }
+}
+
+/// The room on the disk of `file`, of which `reserve` bytes are to stay free.
+pub fn space_of(file: RawFd, reserve: u64) -> Option<DiskSpace> {
+    // SAFETY: the structure is all integers, and the call only fills it in.
+    let (status, disk) = unsafe {
+        let mut disk: libc::statvfs = std::mem::zeroed();
+        (libc::fstatvfs(file, &mut disk), disk)
+    };
+    (status == 0 && disk.f_blocks > 0)
+        .then(|| DiskSpace::new(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize, reserve))
 }
 
 /// How many bytes wait in a `socket` that has some.

@@ -3,9 +3,8 @@
 1. Each member has 1 GB. Clients pay. A role that may only log in sorts more than fits on the disk.
 
 Expected: that query fails with 53100, as on a stock server, and nothing else stops.
-What happens: its temporary files take the reserve too. The primary hands over or fails, so every session is closed.
+The bug: its temporary files take the reserve too. The primary hands over or fails, so every session is closed.
 The query is sent up to three times, as by a client that retries. With `control` it sorts a tenth as much.
-It is played on request.
 """
 
 import time
