@@ -56,6 +56,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     STATUS_EOF \
     ClientAuthInProgress \
     WaitEventIO \
+    FlushDatabaseBuffers \
     VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet \
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \

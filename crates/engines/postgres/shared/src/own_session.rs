@@ -11,6 +11,9 @@ pub const APPLICATION: &str = "synod_own_session";
 /// A function would have to be declared in each database, where it could be missing or replaced.
 pub const PAGE_SUMS: &CStr = c"synod.page_sums";
 
+/// The setting that writes out a database's changed pages whenever it is read. It is set to that OID, or to 0 for the shared catalogs.
+pub const FLUSH: &CStr = c"synod.flush";
+
 /// How many pages are summed under one snapshot. While that lasts, a busy row's old versions pile up and slow its writers.
 pub const SUMMED_PAGES: u32 = 8;
 

@@ -54,6 +54,7 @@ pub struct Instance {
     pub checksums: Option<Checksums>,
     /// The bytes that are to stay free on its disk.
     pub disk_reserve: u64,
+    pub scrub_interval: Duration,
     pub progress: Progress,
     /// The sessions that read rows for comparisons.
     pub(crate) comparing: Arc<Kept>,
@@ -132,6 +133,7 @@ impl Instance {
             counted: Mutex::new(Some(Lsn(0))),
             pulse,
             disk_reserve: config.store.disk_reserve,
+            scrub_interval: config.store.scrub_interval,
             first_end,
             fault,
             heartbeat: Mutex::new((0, Instant::now())),

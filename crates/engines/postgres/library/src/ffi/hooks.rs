@@ -50,6 +50,7 @@ extern "C" fn _PG_init() {
     super::server::define_settings();
     super::server::define_strong_reads();
     super::sums::install();
+    super::own_session::install();
     socket::install();
     yielding::install();
     effects::install();

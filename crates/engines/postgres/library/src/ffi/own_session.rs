@@ -1,4 +1,5 @@
-//! Keeps whatever users have stored in the catalogs from bearing on the login of one of Synod's own sessions.
+//! Keeps whatever users have stored in the catalogs from bearing on the login of one of Synod's own sessions, and gives those
+//! their calls.
 
 use std::ffi::{CStr, c_char, c_int};
 
@@ -10,6 +11,48 @@ unsafe extern "C" {
     /// Version 15 ignores the argument, and alone has the second function.
     fn get_guc_variables(count: *mut c_int) -> *mut *mut pg::config_generic;
     fn GetNumConfigOptions() -> c_int;
+}
+
+static mut FLUSHED: *mut c_char = std::ptr::null_mut();
+
+/// Adds a superuser's setting that stands for a function. It is set to the `argument`, and reads as the `answer`.
+pub(super) fn define_call(
+    name: &'static CStr,
+    about: &'static CStr,
+    argument: *mut *mut c_char,
+    answer: extern "C" fn() -> *const c_char,
+) {
+    let flags = (pg::GUC_NO_SHOW_ALL | pg::GUC_SUPERUSER_ONLY | pg::GUC_DISALLOW_IN_FILE) as c_int;
+    let (name, about, empty) = (name.as_ptr(), about.as_ptr(), c"".as_ptr());
+    // SAFETY: the texts and the variable are static, and the library is being preloaded.
+    unsafe {
+        pg::DefineCustomStringVariable(
+            name,
+            about,
+            std::ptr::null(),
+            argument,
+            empty,
+            pg::PGC_SUSET,
+            flags,
+            None,
+            None,
+            Some(answer),
+        );
+    }
+}
+
+/// Adds [`own_session::FLUSH`] to the server's settings.
+pub(super) fn install() {
+    extern "C" fn on_show() -> *const c_char {
+        // SAFETY: the setting is a C string, and is shown within a transaction. Any session may write pages out.
+        unsafe {
+            if let Some(database) = CStr::from_ptr(FLUSHED).to_str().ok().and_then(|it| it.parse().ok()) {
+                pg::FlushDatabaseBuffers(database);
+            }
+        }
+        c"".as_ptr()
+    }
+    define_call(own_session::FLUSH, c"Writes out a database's changed pages.", &raw mut FLUSHED, on_show);
 }
 
 /// The client has proved who it is. The server has yet to open the database, and to apply any of the session's settings.

@@ -7,7 +7,7 @@ use std::ffi::{CStr, c_char, c_int};
 use std::io::{Cursor, Write};
 use std::mem::offset_of;
 use std::ops::Range;
-use std::ptr::{null, null_mut};
+use std::ptr::null_mut;
 
 use synod_postgres_shared::own_session::{PAGE_SUMS, SUMMED_PAGES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -35,22 +35,7 @@ struct Sum {
 /// Adds [`PAGE_SUMS`] to the server's settings.
 pub(super) fn install() {
     let about = c"Sums some pages of a table, for the comparison of members.";
-    let flags = pg::GUC_NO_SHOW_ALL | pg::GUC_SUPERUSER_ONLY | pg::GUC_DISALLOW_IN_FILE;
-    // SAFETY: the texts and the variable are static, and the library is being preloaded.
-    unsafe {
-        pg::DefineCustomStringVariable(
-            PAGE_SUMS.as_ptr(),
-            about.as_ptr(),
-            null(),
-            &raw mut QUESTION,
-            c"".as_ptr(),
-            pg::PGC_SUSET,
-            flags as c_int,
-            None,
-            None,
-            Some(on_show),
-        );
-    }
+    super::own_session::define_call(PAGE_SUMS, about, &raw mut QUESTION, on_show);
 }
 
 extern "C" fn on_show() -> *const c_char {

@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use synod_postgres_shared::PAGE_BYTES;
 use synod_postgres_shared::page_notes::{Kind, Notes, is_blank, judge_page};
@@ -17,6 +17,8 @@ use crate::folder::open_folder::{OpenFolder, unless_missing};
 use crate::instance::Instance;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// The first pass waits so long for a checkpoint, which an idle cluster never makes.
+const WAIT_FOR_CHECKPOINT: Duration = Duration::from_secs(600);
 /// A read can meet half of a write. So a page is damaged only if it fails so many looks in a row.
 const LOOKS: usize = 25;
 /// The most that is asked of the disk at once, since a commit's sync may have to wait behind it.
@@ -25,10 +27,14 @@ const PAGE: usize = PAGE_BYTES as usize;
 
 /// See [`Engine::scrub`](synod_runtime::Engine::scrub).
 pub fn run(instance: &Instance, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
-    while !(instance.has_whole_pages() && instance.admits_sessions()) {
+    let (began, patience) = (Instant::now(), instance.scrub_interval.min(WAIT_FOR_CHECKPOINT));
+    while !(instance.admits_sessions() && (instance.has_whole_pages() || began.elapsed() >= patience)) {
         pause(pace)?;
     }
-    let result = Pass { data: &instance.server.data, checksums: instance.checksums, pace }.read_folder("");
+    // Replay has caught up, so each page that the last crash has torn is whole in the server's memory.
+    let mend = &|database| instance.has_whole_pages() || instance.server.flush(database).is_ok();
+    let result =
+        Pass { data: &instance.server.data, checksums: instance.checksums, pace, mend }.read_folder("");
     if let Err(Error::Damaged(why)) = &result {
         instance.fail(Error::Damaged(why.clone()).into());
     }
@@ -37,7 +43,7 @@ pub fn run(instance: &Instance, pace: &mut dyn FnMut(u64) -> bool) -> io::Result
 
 /// Holds every page of a server that does not run against its note. Blocks.
 pub fn check_at_rest(data: &OpenFolder) -> Result<(), Error> {
-    Pass { data, checksums: None, pace: &mut |_| true }.read_folder("")
+    Pass { data, checksums: None, pace: &mut |_| true, mend: &|_| true }.read_folder("")
 }
 
 /// Runs a base backup, and has the member rebuilt if that meets a damaged page.
@@ -66,6 +72,8 @@ struct Pass<'a> {
     data: &'a OpenFolder,
     checksums: Option<Checksums>,
     pace: &'a mut dyn FnMut(u64) -> bool,
+    /// Tries to replace the pages of a database that a crash has torn, and says whether none is left.
+    mend: &'a dyn Fn(u32) -> bool,
 }
 
 impl Pass<'_> {
@@ -113,6 +121,11 @@ impl Pass<'_> {
         let is_sound = |page: &[u8]| is_blank(page) || checksum::is_right(page, number);
         if is_sound(page) {
             return Ok(());
+        }
+        let database =
+            path.split('/').nth(1).filter(|_| path.starts_with("base/")).and_then(|it| it.parse().ok());
+        while !(self.mend)(database.unwrap_or(0)) {
+            pause(self.pace)?;
         }
         for _ in 0..LOOKS {
             pause(self.pace)?;
@@ -163,7 +176,8 @@ mod tests {
             true
         };
         let checksums = Some(Checksums { page_bytes: PAGE, pages_per_file: 100 });
-        Pass { data: &OpenFolder::open(folder.path()).unwrap(), checksums, pace }.read_folder("")
+        Pass { data: &OpenFolder::open(folder.path()).unwrap(), checksums, pace, mend: &|_| true }
+            .read_folder("")
     }
 
     #[test]

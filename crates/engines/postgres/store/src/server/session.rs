@@ -42,6 +42,12 @@ impl Server {
         others.fold(self.session_in(TEMPLATE1), |session, other| session.or_else(|_| self.session(other)))
     }
 
+    /// Has the server write out the changed pages of the database with that OID.
+    pub fn flush(&self, database: u32) -> Result<(), postgres::Error> {
+        let setting = own_session::FLUSH.to_string_lossy();
+        self.any_session()?.batch_execute(&format!("SET {setting} = '{database}'; SHOW {setting}"))
+    }
+
     /// Has the server make a checkpoint, or a standby a restart point.
     pub fn checkpoint(&self) -> Result<(), Error> {
         loop {
