@@ -7,7 +7,7 @@ It needs root, for the small disks, and 3 GB of memory. It takes minutes.
 3. Clients write. A replica loses its rows, and is started again.
 
 Expected: it is rebuilt (guarantee 21).
-What happens: the server ends the session that keeps the stream's WAL, and every stream fails at its end.
+The bug: the server ends the session that keeps the stream's WAL, and every stream fails at its end.
 With `control` the setting is left out.
 """
 
