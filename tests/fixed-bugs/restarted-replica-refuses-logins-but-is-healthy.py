@@ -1,7 +1,7 @@
 """A long batch on the primary has used 100 savepoints, as a loop with an exception handler does. There is a checkpoint, and a replica
 is restarted. Once status calls the cluster healthy, that replica must serve.
 
-It refuses every login for as long as the batch runs, while status shows it as a replica with no lag. The control's batch has 10 savepoints.
+The bug: it refused every login while the batch ran, and status showed nothing. The control's batch has 10 savepoints.
 """
 
 import signal

@@ -1,7 +1,7 @@
 """On each replica, a client stops reading while it is sent a long error message. The table is changed and vacuumed on the primary,
 which then crashes. A session that holds up replay must be ended, and a new primary must take writes within 10 s.
 
-The server sends an error before it aborts the transaction, and holds off all interrupts meanwhile, so SIGTERM does nothing.
+The server sends an error before it aborts the transaction, and holds off all interrupts meanwhile, SIGTERM too.
 The message quotes the value that could not be cast. In the control, the clients stall on rows.
 """
 

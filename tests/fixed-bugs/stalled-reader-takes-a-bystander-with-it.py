@@ -1,7 +1,7 @@
 """On a replica, one client stops reading while its query holds a page that replay must clean. Another, in another database, has
 paused its export and holds up nothing. Only the first may be ended.
 
-While replay waits for a page, every stalled session with a snapshot is ended. In the control, the first client reads its rows.
+The bug: every stalled session with a snapshot was ended. In the control, the first client reads its rows.
 """
 
 import time
