@@ -6,7 +6,7 @@ use std::process::Command;
 
 const HEADERS: &str = "postgres.h fmgr.h miscadmin.h access/rmgr.h access/xact.h access/xlog.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/auth.h libpq/libpq.h libpq/pqformat.h \
-    postmaster/bgworker.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h storage/checksum.h \
+    postmaster/bgworker.h postmaster/postmaster.h storage/buf_internals.h storage/pg_shmem.h storage/pmsignal.h storage/checksum.h \
     access/heapam.h access/relation.h catalog/pg_database.h utils/guc_tables.h \
     access/genam.h catalog/partition.h catalog/pg_namespace.h utils/fmgroids.h \
     pgstat.h utils/pgstat_internal.h utils/lsyscache.h access/tableam.h utils/timeout.h \
@@ -21,7 +21,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     Pg_finfo_record FunctionCallInfoBaseData cstring_to_text_with_len text_to_cstring \
     process_shared_preload_libraries_in_progress IsPostmasterEnvironment IsUnderPostmaster MyBackendType \
     CritSectionCount proc_exit_inprogress InterruptPending ProcessInterrupts MyProc ProcGlobal GetSessionUserId superuser_arg get_role_oid \
-    ERROR FATAL PANIC errstart errcode errmsg_internal errfinish emit_log_hook before_shmem_exit on_shmem_exit \
+    LOG ERROR FATAL PANIC errstart errcode errmsg_internal errfinish emit_log_hook before_shmem_exit on_shmem_exit \
     AlterSystemStmt AlterTableStmt AlterTableCmd CreateStmt CreateSeqStmt CreateTableAsStmt ExplainStmt Query RELPERSISTENCE_.* \
     copyObjectImpl defGetString makeString NOTICE ObjectAccessPostCreate RelationRelationId RelationIdGetRelation RelationClose \
     RELKIND_RELATION RELKIND_SEQUENCE ControlFileData XLOG_DBASE_CREATE_FILE_COPY XLOG_DBASE_DROP XLOG_END_OF_RECOVERY InterruptHoldoffCount ShmemAddrIsValid \
@@ -50,7 +50,10 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     CacheRegisterSyscacheCallback SysCacheIdentifier GetSysCacheHashValue AcceptInvalidationMessages \
     GetTransactionSnapshot fmgr_info CreateStandaloneExprContext ReturnSetInfo GetAttributeByNum \
     PreCommit_on_commit_actions MyXactFlags XACT_FLAGS_ACCESSEDTEMPNAMESPACE get_rel_persistence \
-    GetStartupBufferPinWaitBufId WaitEventClient GetPortalByName PortalDrop MaxBackends CheckPostmasterSignal SendPostmasterSignal \
+    HoldingBufferPinThatDelaysRecovery ProcDiePending WaitEventClient GetPortalByName PortalDrop MaxBackends CheckPostmasterSignal SendPostmasterSignal \
+    AlterRoleStmt DropRoleStmt RenameStmt defGetBoolean get_rolespec_name GetRecoveryPauseState SetRecoveryPause \
+    MaxConnections PG_WAIT_LOCK LockTagType ShareUpdateExclusiveLock \
+    HotStandbyActive STATUS_EOF ClientAuthInProgress WaitEventIO FlushDatabaseBuffers \
     VirtualXactLockTableInsert VirtualXactLockTableCleanup FirstSnapshotSet \
     object_access_hook DatabaseRelationId GetUserId PROC_IS_AUTOVACUUM MainLWLockArray LWLockAcquire LWLockRelease \
     ExecutorStart_hook standard_ExecutorStart ModifyTable EXEC_FLAG_EXPLAIN_ONLY GetCommandLogLevel get_func_name \

@@ -3,14 +3,14 @@
 //! It takes no lock, so any number of rounds of the log can be in flight. The server reuses a buffer only after writing it,
 //! and the barrier allows that only once the store has seen it. So the tap is never overtaken.
 
-use std::collections::BTreeMap;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use synod_postgres_shared::{Bell, Inheritance, Lsn};
+use synod_postgres_shared::{Bell, Door, Inheritance, Lsn};
 
 use crate::ffi::{process, server, wal};
+use crate::holdups::Holdups;
 use crate::session::visibility;
 use crate::{planted, store};
 
@@ -18,15 +18,17 @@ use crate::{planted, store};
 const INSERTION_PAUSE: Duration = Duration::from_micros(50);
 /// The pause before a fenced session that is still there is told again to end.
 const SIGNAL_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// How long a session may hold up replay while its client does not read.
-const END_STALLED_AFTER: Duration = Duration::from_secs(1);
+/// How often the tap looks at all sessions.
+const ROUND_EVERY: Duration = Duration::from_millis(100);
 
 /// Runs for as long as the server does. On a standby it only shows that the server is alive, and clears the way for replay.
 pub fn run() -> ! {
     let memory = store::memory();
     let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
     let (mut sent, mut to, mut hidden) = (Lsn(0), Lsn(0), None);
-    let (mut signalled, mut stalled) = (None, BTreeMap::new());
+    let mut signalled = None;
+    let mut holdups = Holdups::default();
+    let mut last_round = (memory.door(), Instant::now());
     loop {
         // All requests wait for a chosen commit that its process does not show.
         let was_hidden = std::mem::replace(&mut hidden, visibility::first_hidden_commit(memory.chosen()));
@@ -63,8 +65,16 @@ pub fn run() -> ! {
         memory.heartbeat.fetch_add((!is_stuck).into(), SeqCst);
         report_progress();
         end_fenced_sessions(&mut signalled);
-        if server::is_in_recovery() {
-            end_stalled_readers(&mut stalled);
+        if last_round.0 != memory.door() || last_round.1.elapsed() >= ROUND_EVERY {
+            last_round = (memory.door(), Instant::now());
+            // They get no further answer, and would keep their connections from the writers.
+            memory.outlived_sessions().for_each(process::terminate);
+            memory.takes_logins.store(server::takes_logins().into(), SeqCst);
+            holdups.look();
+            // An operator's pause must keep the member neither from taking over, nor from catching up to take logins again.
+            if memory.follows_another.load(SeqCst) == 0 || memory.door() == Door::Closed {
+                server::resume_replay();
+            }
         }
     }
 }
@@ -103,17 +113,6 @@ fn end_fenced_sessions(signalled: &mut Option<Instant>) {
         for pid in fenced.filter(|&pid| pid != 0) {
             process::terminate(pid);
             *signalled = Some(Instant::now());
-        }
-    }
-}
-
-/// Replay only cancels a query that is in its way, and a session that waits to write heeds nothing but the signal to end.
-fn end_stalled_readers(stalled: &mut BTreeMap<u32, Instant>) {
-    let since = |pid| (pid, stalled.get(&pid).copied().unwrap_or_else(Instant::now));
-    *stalled = server::stalled_readers().into_iter().map(since).collect();
-    for (&pid, since) in stalled {
-        if since.elapsed() >= END_STALLED_AFTER {
-            process::terminate(pid);
         }
     }
 }

@@ -39,6 +39,12 @@ pub struct Memory {
     pub flushed: SharedLsn,
     /// How far a standby had replayed when the tap last looked. It moves even before the standby admits sessions.
     pub replayed: SharedLsn,
+    /// How often in a row replay has rejected the record after that.
+    pub rejections: AtomicU32,
+    /// Set while the store knows that another member is the primary.
+    pub follows_another: AtomicU32,
+    /// Set once the server itself takes logins. A standby does only when it knows all transactions that are open.
+    pub takes_logins: AtomicU32,
 
     /// The last round of confirming the epoch that a session needs. Rounds are numbered from 1, and do not overlap.
     pub asked: AtomicU64,
@@ -56,6 +62,8 @@ pub struct Memory {
     door: AtomicU64,
     is_over: AtomicU32,
     is_disk_full: AtomicU32,
+    /// The value of `store.disk_reserve`.
+    pub disk_reserve: AtomicU64,
     is_last_call: AtomicU32,
     /// The code of the first error that brought the server down, as PostgreSQL packs it.
     pub fatal_error: AtomicU32,
@@ -63,6 +71,17 @@ pub struct Memory {
     pub has_failed_in_redo: AtomicU32,
     /// Set once a checkpoint has written all pages that were replayed after the last crash.
     pub has_whole_pages: AtomicU32,
+
+    /// The wrong names and passwords that the store has yet to count.
+    pub denied_logins: AtomicU64,
+    /// Counts the logins that were refused because all connections were taken.
+    pub refused_logins: AtomicU64,
+    /// Set if a session has committed a write since the tap last looked.
+    pub has_committed: AtomicU32,
+    /// How long some write has been waiting for a lock, with no commit meanwhile.
+    pub locked_ms: AtomicU64,
+    /// How long one login after another has been refused, with no commit meanwhile.
+    pub crowded_ms: AtomicU64,
 
     /// Evidence for the trial of the hooks: how far the barrier has let WAL through.
     pub barrier_passed: SharedLsn,
@@ -97,6 +116,14 @@ pub enum Door {
 
 impl Door {
     const PRIMARY: u64 = u64::MAX;
+
+    pub(crate) fn encode(self) -> u64 {
+        match self {
+            Self::Closed => 0,
+            Self::Replica(stretch) => u64::from(stretch) + 1,
+            Self::Primary => Self::PRIMARY,
+        }
+    }
 }
 
 impl Memory {
@@ -111,12 +138,17 @@ impl Memory {
 
     /// Changes who is let in, unless the server is a primary.
     pub fn set_door(&self, door: Door) {
-        let value = match door {
-            Door::Closed => 0,
-            Door::Replica(stretch) => u64::from(stretch) + 1,
-            Door::Primary => Door::PRIMARY,
-        };
+        let value = door.encode();
         let _ = self.door.fetch_update(SeqCst, SeqCst, |old| (old != Door::PRIMARY).then_some(value));
+    }
+
+    /// The processes of the sessions that came in by an earlier door.
+    pub fn outlived_sessions(&self) -> impl Iterator<Item = u32> {
+        // A session gives its door before its process, and a door that a session has come by never returns.
+        let sessions = self.slots().iter().map(|slot| (slot.pid.load(SeqCst), slot.door.load(SeqCst)));
+        sessions
+            .filter(|&(pid, door)| pid != 0 && door != 0 && door != self.door.load(SeqCst))
+            .map(|(pid, _)| pid)
     }
 
     /// Allows the server to write WAL of `epoch` after `fork`.

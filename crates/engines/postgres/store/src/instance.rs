@@ -16,7 +16,7 @@ use synod_runtime::origin::{PULSE_EVERY, Pulse};
 use synod_types::MemberId;
 use tokio::sync::SetOnce;
 
-use crate::damage::{Checksums, census};
+use crate::damage::{Checksums, census, small_files};
 use crate::folder::copies::SIGNS;
 use crate::folder::open_folder::OpenFolder;
 use crate::folder::pg_wal::PgWal;
@@ -39,6 +39,9 @@ const SILENT_AFTER: Duration = Duration::from_millis(500);
 /// The files are checked this often, unless that would take more than a hundredth of the time.
 const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
 const CHECK_FILES_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
+/// A standby that rejects a record tries it again 50 times a second.
+const MOST_REJECTIONS: u32 = 20;
+const WATCH_REPLAY_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Instance {
     pub member: MemberId,
@@ -51,6 +54,7 @@ pub struct Instance {
     pub checksums: Option<Checksums>,
     /// The bytes that are to stay free on its disk.
     pub disk_reserve: u64,
+    pub scrub_interval: Duration,
     pub progress: Progress,
     /// The sessions that read rows for comparisons.
     pub(crate) comparing: Arc<Kept>,
@@ -115,6 +119,7 @@ impl Instance {
             &|it| _ = it.args(arguments),
             move |fault| drop(for_exit.set(fault)),
         )?;
+        server.memory().disk_reserve.store(config.store.disk_reserve, SeqCst);
         let instance = Arc::new(Self {
             member: config.member,
             programs,
@@ -128,6 +133,7 @@ impl Instance {
             counted: Mutex::new(Some(Lsn(0))),
             pulse,
             disk_reserve: config.store.disk_reserve,
+            scrub_interval: config.store.scrub_interval,
             first_end,
             fault,
             heartbeat: Mutex::new((0, Instant::now())),
@@ -169,6 +175,22 @@ impl Instance {
                 thread::sleep((began.elapsed() * 100).clamp(CHECK_FILES_EVERY, CHECK_FILES_AT_LEAST_EVERY));
             }
         });
+        instance.spawn("replay watch", |it| {
+            let (memory, mut last) = (it.server.memory(), 0);
+            while !memory.is_over() {
+                let (rejections, replayed) = (memory.rejections.load(SeqCst), memory.replayed.get());
+                let goes_on = std::mem::replace(&mut last, rejections) < rejections;
+                if goes_on
+                    && rejections >= MOST_REJECTIONS
+                    && replayed < it.feed.backlog.lock().received().lsn
+                {
+                    let why = format!("PostgreSQL keeps rejecting the WAL after {replayed}");
+                    return Err(Fault::Stalled { why, is_shortage: false });
+                }
+                thread::sleep(WATCH_REPLAY_EVERY);
+            }
+            Ok(())
+        });
         instance.spawn("pulse", |it| {
             // Other rows may take the folder's place once this is closed.
             while it.counted.lock().as_ref().inspect(|_| it.pulse.beat()).is_some() {
@@ -193,6 +215,9 @@ impl Instance {
             }
         }
         census::check_lengths(&self.server.data)?;
+        if self.admits_sessions() {
+            small_files::check(&self.server.data, self.programs.major)?;
+        }
         if let Some(control) = control.filter(|it| it.checkpoint != *counted) {
             census::count_new_files(&self.server.data, self.programs.account)?;
             *counted = control.checkpoint;

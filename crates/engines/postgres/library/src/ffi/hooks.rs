@@ -12,7 +12,7 @@ use super::{effects, interposed, pg, reading, socket, wal, yielding};
 use crate::refusal::{Refusal, SqlState};
 use crate::session::statement::{self, Utility};
 use crate::session::transaction::{self, End};
-use crate::{gate, huge_pages, pulse, session, spinning, store, tap, turns};
+use crate::{gate, holdups, huge_pages, pulse, session, spinning, store, tap, turns};
 
 static mut NEXT_STARTUP: pg::shmem_startup_hook_type = None;
 static mut NEXT_TRANSACTION_REDO: Option<unsafe extern "C" fn(*mut pg::XLogReaderState)> = None;
@@ -51,6 +51,7 @@ extern "C" fn _PG_init() {
     super::server::define_settings();
     super::server::define_strong_reads();
     super::sums::install();
+    super::own_session::install();
     socket::install();
     yielding::install();
     effects::install();
@@ -130,6 +131,8 @@ unsafe extern "C" fn on_login(port: *mut pg::Port, status: c_int) {
         if status == pg::STATUS_OK as c_int {
             or_raise(session::admit(pg::get_role_oid((*port).user_name, true)));
             super::own_session::after_authentication(&*port);
+        } else if status != pg::STATUS_EOF {
+            session::deny();
         }
     }
 }
@@ -139,6 +142,12 @@ pub(super) extern "C" fn on_exit(_: c_int, _: pg::Datum) {
 }
 
 extern "C" fn on_transaction(event: pg::XactEvent, _: *mut c_void) {
+    if matches!(event, pg::XACT_EVENT_COMMIT | pg::XACT_EVENT_PREPARE)
+        && session::slot().is_some()
+        && super::server::has_xid()
+    {
+        holdups::note_commit();
+    }
     match event {
         pg::XACT_EVENT_PRE_COMMIT => or_raise(transaction::before(End::Committed)),
         pg::XACT_EVENT_PRE_PREPARE => or_raise(transaction::before(End::Prepared)),
@@ -185,6 +194,7 @@ unsafe extern "C" fn on_utility(
         let plan = super::utility::made_lasting(plan);
         let node = (*plan).utilityStmt;
         heed_cancel_before(node);
+        or_raise(super::store_role::check(node));
         // It reads a table without the executor.
         if (*node).type_ == pg::T_CopyStmt {
             or_raise(session::functions::check_not_behind(true));
@@ -271,6 +281,9 @@ unsafe extern "C" fn on_log(error: *mut pg::ErrorData) {
     unsafe {
         let (level, is_redo) = ((*error).elevel as u32, pg::MyBackendType == pg::B_STARTUP);
         let is_vital = is_redo || !pg::IsUnderPostmaster;
+        if is_redo {
+            super::redo::note_message(&*error);
+        }
         // Any user can raise an error with this code, but not from this file.
         let is_damaged_page = level >= pg::ERROR
             && (*error).sqlerrcode == SqlState::DATA_CORRUPTED.packed()
@@ -284,6 +297,15 @@ unsafe extern "C" fn on_log(error: *mut pg::ErrorData) {
             if memory.fatal_error.compare_exchange(0, code as u32, SeqCst, SeqCst).is_ok() {
                 memory.has_failed_in_redo.store(is_redo.into(), SeqCst);
             }
+        }
+        // The limits of a role and of a database have the same code.
+        if level == pg::FATAL
+            && (*error).sqlerrcode == SqlState::TOO_MANY_CONNECTIONS.packed()
+            && pg::MyBackendType != pg::B_WAL_SENDER
+            && !(*error).message_id.is_null()
+            && !CStr::from_ptr((*error).message_id).to_bytes().starts_with(b"too many connections for")
+        {
+            store::memory().refused_logins.fetch_add(1, SeqCst);
         }
         // A router sends a probe for each of its clients.
         if [probe::IS_PRIMARY, probe::IS_REPLICA, probe::IS_NEITHER]

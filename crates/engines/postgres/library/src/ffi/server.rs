@@ -75,6 +75,22 @@ pub fn is_in_recovery() -> bool {
     unsafe { pg::RecoveryInProgress() }
 }
 
+/// Whether the postmaster has been told to let clients in.
+pub fn takes_logins() -> bool {
+    // SAFETY: it only reads shared memory.
+    !is_in_recovery() || unsafe { pg::HotStandbyActive() }
+}
+
+/// Ends any pause of replay.
+pub fn resume_replay() {
+    // SAFETY: these only use a field of shared memory, as `pg_wal_replay_resume` does.
+    unsafe {
+        if pg::GetRecoveryPauseState() != pg::RECOVERY_NOT_PAUSED {
+            pg::SetRecoveryPause(false);
+        }
+    }
+}
+
 /// Whether this process may hold one of the locks without which no WAL can be inserted or written.
 pub fn is_in_critical_section() -> bool {
     // SAFETY: it is a plain counter, which the server declares as volatile.
@@ -193,18 +209,54 @@ pub fn waits_for_lock(index: usize) -> bool {
     unsafe { !(&raw const (*(*pg::ProcGlobal).allProcs.add(index)).waitLock).read_volatile().is_null() }
 }
 
-/// The sessions of a standby that wait for their client to read, while replay waits for them or for somebody's hold on a page.
-pub fn stalled_readers() -> Vec<u32> {
-    // SAFETY: the entries exist for as long as the server does. The fields are plain numbers, which may change meanwhile.
+/// Whether any client waits for a row, or for a table that it would not only read or vacuum.
+pub fn has_waiting_writer() -> bool {
+    // SAFETY: the clients' entries come first, and exist for as long as the server does. The fields are plain numbers,
+    // which may change meanwhile.
+    (0..unsafe { pg::MaxConnections } as usize).any(|index| unsafe {
+        let other = (*pg::ProcGlobal).allProcs.add(index);
+        let mode = (&raw const (*other).waitLockMode).read_volatile() as u32;
+        match (&raw const (*other).wait_event_info).read_volatile() ^ pg::PG_WAIT_LOCK {
+            _ if !waits_for_lock(index) => false,
+            pg::LOCKTAG_RELATION => !matches!(mode, pg::AccessShareLock | pg::ShareUpdateExclusiveLock),
+            kind => matches!(kind, pg::LOCKTAG_TUPLE | pg::LOCKTAG_TRANSACTION),
+        }
+    })
+}
+
+/// What this process says that it waits for, or 0.
+pub(super) fn wait_event() -> u32 {
+    // SAFETY: only this process writes the field.
+    unsafe { pg::MyProc.as_ref().map_or(0, |own| own.wait_event_info) }
+}
+
+/// Whether a process that is about to sleep waits for a client that has not proved who it is.
+pub fn waits_for_credentials() -> bool {
+    // SAFETY: these are plain variables. Until it has an entry, such a process waits for nothing but its client.
     unsafe {
-        let waits_for_page = pg::GetStartupBufferPinWaitBufId() >= 0;
-        let all = (0..pg::MaxBackends as usize).map(|index| (*pg::ProcGlobal).allProcs.add(index));
-        let stalled = all.filter(|&it| {
-            (&raw const (*it).wait_event_info).read_volatile() == pg::WAIT_EVENT_CLIENT_WRITE
-                && ((*it).recoveryConflictPending || (waits_for_page && (*it).xmin != 0))
-        });
-        stalled.map(|it| (*it).pid as u32).collect()
+        pg::ClientAuthInProgress
+            && (pg::MyProc.is_null() || wait_event() == pg::WAIT_EVENT_CLIENT_READ || waits_to_write())
     }
+}
+
+/// Whether this process waits for its client to read.
+pub fn waits_to_write() -> bool {
+    wait_event() == pg::WAIT_EVENT_CLIENT_WRITE
+}
+
+/// Whether replay waits for this session's transaction, or for its hold on a page.
+pub fn holds_up_replay() -> bool {
+    // SAFETY: a session has that entry, whose flag replay may change meanwhile. The call only reads.
+    unsafe {
+        (&raw const (*pg::MyProc).recoveryConflictPending).read_volatile()
+            || pg::HoldingBufferPinThatDelaysRecovery()
+    }
+}
+
+/// Whether the signal to end waits to be handled.
+pub fn is_told_to_end() -> bool {
+    // SAFETY: signal handlers write it, so it is read as volatile.
+    unsafe { (&raw const pg::ProcDiePending).read_volatile() != 0 }
 }
 
 /// Asks the postmaster to look at its own state, which changes nothing. Returns whether it has taken the last such request.
