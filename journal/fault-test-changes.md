@@ -2760,6 +2760,6 @@ Each check was made by somebody who had not written the change.
 - **`Home`**, in `synod-cluster`, ends a run of CI in which a test hangs. *Check: it weakens no assertion,* but leaves other tests' clusters running. That it acts only in CI came after the check.
 - **The outside check** [lost many excuses](outside-excuses.md). D53 now counts all clients' commits, and D54 takes its epochs from the log nodes, since both had raised false alarms. A procedure's own 1644 no longer denies its note.
   `known.py` newly takes a session that outlives `recovering`, and on MariaDB a declined function's `unclear`. *Check: pending.* Only the one who merged it has read it, and not all of it.
-- **The SQL fuzzer** asks for its ID again after a `ROLLBACK TO` that fails first in a request of several statements, as it does after a write that could not run. [The server cannot know what followed](bugs/missing-savepoint-makes-an-id-unclear.md), so the ID read `unclear`, which ended about 4 seeds in 10 early. A replaced ID must still read `aborted`. *Check: pending.*
+- **The SQL fuzzer** asks for its ID again after a `ROLLBACK TO` that fails first in a request of several statements, as it does after a write that could not run. [The server cannot know what followed](bugs/missing-savepoint-makes-an-id-unclear.md), so the ID read `unclear`, which ended about 4 seeds in 10 early. A replaced ID must still read `aborted`. *Check: weaker than the promise.* The manual names no `ROLLBACK TO` among the statements that make an ID `unclear`, so the fuzzer was right, and now steers round a known issue that only `missing-savepoint-amid-a-request-makes-an-id-unclear.py` still shows. It also asks again if the `ROLLBACK TO` comes last, as in `SAVEPOINT a; ROLLBACK TO s`, which reads `unclear` too though nothing follows. It accepts no new status, and a lone `ROLLBACK TO` is judged as before. Undo it with the fix.
 - **`a_sole_member_comes_back_unaided_from_half_a_change`**, which is expected to fail, drops a table with a space in its name, since [partitions no longer stop it](bugs/void-drop-has-dropped-a-table.md). Its former scene is a test that must pass.
   The unit test of `half_drop` now demands that a table with partitions is noted. *Check: pending.*
