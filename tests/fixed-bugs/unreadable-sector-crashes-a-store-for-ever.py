@@ -9,20 +9,6 @@ With `control` that block reads as zeros instead, and the member is rebuilt.
 
 from logkit import *
 
-BAD_SECTOR = r"""
-#include <errno.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-static ssize_t from_disk(int fd, void *to, size_t size, off_t at) {
-    struct stat file, bad;
-    if (at < 8192 && at + size > 4096 && !stat(BAD, &bad) && !fstat(fd, &file) && file.st_ino == bad.st_ino && file.st_dev == bad.st_dev)
-        return errno = EIO, -1;
-    return syscall(SYS_pread64, fd, to, size, at);
-}
-ssize_t pread(int fd, void *to, size_t size, off_t at) { return from_disk(fd, to, size, at); }
-ssize_t pread64(int fd, void *to, size_t size, off_t at) { return from_disk(fd, to, size, at); }
-"""
 env = preloading(BAD_SECTOR, BAD=f'"{WORK}/bad"')
 cluster = Rows().make(lease="3s")
 rows = [f"INSERT INTO t VALUES ({key}, '{os.urandom(8000).hex()}')" for key in range(200)]

@@ -33,6 +33,11 @@ def error_of(results):
     return results[-1][1] if results[-1][0] == "error" else None
 
 
+def prove(password, salt):
+    once = hashlib.sha1(password.encode()).digest()
+    return bytes(a ^ b for a, b in zip(once, hashlib.sha1(salt + hashlib.sha1(once).digest()).digest()))
+
+
 class Wire:
     def __init__(self, port, user="u", password="p", database="d", compress=False, timeout=30):
         self.socket = socket.create_connection(("127.0.0.1", port), timeout)
@@ -41,13 +46,20 @@ class Wire:
         greeting = self.receive()
         at = greeting.index(0, 1) + 1
         self.id = int.from_bytes(greeting[at : at + 4], "little")
-        salt, once = greeting[at + 4 : at + 12] + greeting[at + 31 : at + 43], hashlib.sha1(password.encode()).digest()
-        proof = bytes(a ^ b for a, b in zip(once, hashlib.sha1(salt + hashlib.sha1(once).digest()).digest()))
+        proof = self.proof = prove(password, greeting[at + 4 : at + 12] + greeting[at + 31 : at + 43])
         head = struct.pack("<IIB19xI", 0xF8208 | 0x2000 | (32 if compress else 0), 1 << 24, 45, 4)
         self.send(head + f"{user}\0\x14".encode() + proof + f"{database}\0mysql_native_password\0".encode(), 1)
         if (answer := self.receive())[0]:
             raise OSError(answer)
         self.is_compressed = compress
+
+    def change_user(self):
+        """Becomes the user u anew. Gives the error's number, if any."""
+        self.send(b"\x11u\0\0d\0\x2d\0mysql_clear_password\0")
+        if (answer := self.receive())[0] == 0xFE:
+            self.send(prove("p", answer[answer.index(0) + 1 :][:20]), 2)
+            answer = self.receive()
+        return int.from_bytes(answer[1:3], "little") if answer[0] else None
 
     def send(self, body, sequence=0):
         packet = len(body).to_bytes(3, "little") + bytes([sequence]) + body

@@ -23,7 +23,7 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 """
 
 
-def restore_to_a_time(shape):
+def restore_to_a_time(shape, is_copied=False):
     """All clocks are `ahead` for a while, or one replica's of two members is `behind`, or those of three `standbys` are."""
     place, clock = f"{WORK}/place", preloading(CLOCK, OFFSET=25 if shape == "ahead" else -25)
     layout = ["--standbys", 3] if shape == "standbys" else []
@@ -51,6 +51,8 @@ def restore_to_a_time(shape):
     time.sleep(25)
     cluster.sql("INSERT INTO account VALUES (9, 9)")
     cluster.wait_for_the_archive()
+    if is_copied:
+        place = shutil.copytree(place, f"{WORK}/copy", copy_function=shutil.copy)
     restored = Cluster("restored", PORT + 50)
     status, said = restored.restore(place, "--time", noted)
     print(re.findall(r'"time": ?"([^"]*)', cluster.synod("tail", "--from", 1)), said, sep="\n")
