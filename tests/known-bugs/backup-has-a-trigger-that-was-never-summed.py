@@ -25,4 +25,4 @@ need("9234" in str(cluster.sql("SHOW TRIGGERS", member=1)), "the trigger is not 
 status, said = cluster.command("backup", "create", "--to", "place")
 if status == 0:
     status, said = synod("backup", "verify", "--from", "place")
-verdict(status == 0, said[-500:])
+verdict(status == 0, f"the last command has ended with {status}: {said.splitlines()[-1]}")

@@ -11,4 +11,4 @@ cluster.sql("CREATE TABLE payment AS SELECT 1 id")
 work = "INSERT INTO payment VALUES (2)" if CONTROL else "ALTER TABLE payment ADD fee INT"
 cluster.sql("BEGIN", work, "PREPARE TRANSACTION 'migration'")
 status, said = cluster.command("backup", "create", "--to", "place", timeout=150)
-verdict(status, f"the command has ended with {status}: {said[-400:]}")
+verdict(status, f"the command has ended with {status}: {said.splitlines()[-1]}")
