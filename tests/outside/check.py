@@ -65,6 +65,7 @@ CHECKED = dict(
     D29="nothing without a majority",
     D30="KILL gives no false answer",
     D31="the router leads to a primary",
+    D32="a replica names the primary",
     D33="commit times never fall",
     D34="empty, old and damaged disks",
     D35="all well within 90 s",
@@ -247,10 +248,13 @@ class Check(ServiceCheck):
                     "a refused write was committed",
                     w,
                 )
-            elif w["shape"] == "release" and committed:
-                hurt = any(it["t0"] - 1 < w["t1"] and w["t0"] < it["t1"] + 1 for it in self.h["fault"] + self.h["well"])
-                if not hurt and not any(w["t0"] - 0.1 < it["t1"] < w["t1"] + 0.1 for it in self.h["kill"]):
-                    self.hold("D26", w["result"] == "ok", "COMMIT RELEASE committed, and gave no answer", w)
+            elif w["op"] in self.places and self.is_calm(w) and not self.was_killed(w):
+                self.hold("D26", w["result"] == "ok", "a commit on a well cluster did not say OK", w)
+
+    def was_killed(self, w):
+        """PostgreSQL answers a request to kill before its victim has taken the signal."""
+        kills = (it for it in self.h["kill"] if it["victim"] == w["session"])
+        return any(it["t0"] < w["t1"] and w["t0"] - 1 < it["t1"] for it in kills)
 
     def order(self):
         """One order: the lists', the positions that clients were told, the log's, and real time."""
@@ -502,12 +506,13 @@ class Check(ServiceCheck):
         for change in self.h["schema"]:
             if not self.hold("B15 D22", change["status"], "a schema change's lookup was never answered", change):
                 break
+            has_effect = change["took"] or change.get("spoiled")
             is_unanswered = change["result"] == "no answer" or change.get("code") == 1180
             is_void = change["txn"] in failed or self.mariadb and is_unanswered and change["txn"] in logged
             truths = ["committed" if change["took"] else "void" if is_void else "aborted"]
             if self.engine == "postgres" and change["sql"].startswith("DROP DATABASE"):
                 # It takes effect before its commit, so its ID is unclear from the moment that it begins.
-                truths = ["unclear"] if change["took"] else ["unclear", "aborted"]
+                truths = ["unclear"] if has_effect else ["unclear", "aborted"]
             self.hold(
                 "B15 D22",
                 change["status"] in truths,
@@ -516,7 +521,7 @@ class Check(ServiceCheck):
             )
             self.hold(
                 "D12 D20",
-                not (change["took"] and change["result"] == "error" and change["code"] != 1180),
+                not (has_effect and change["result"] == "error" and change["code"] != 1180),
                 "a refused schema change took effect",
                 change,
             )

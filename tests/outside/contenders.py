@@ -102,13 +102,18 @@ class Client:
             except (*FAILURES, Declined) as error:
                 if not isinstance(error, Declined):
                     t.update(code=code(error), text=str(error)[:240], failed=now())
-                    if t["result"] == "no answer" and not is_lost(t["code"]):
+                    if hasattr(error, "is_of_a_preparation") and t["result"] != "ok":
+                        t.update(result="not sent", unprepared=True)
+                    elif t["result"] == "no answer" and not is_lost(t["code"]):
                         t["result"] = "error"
                 try:
                     if is_lost(t.get("code", 0)) or t.get("way") == "handler":
                         raise OSError
                     self.s.query("ROLLBACK" + "; SET autocommit = 1" * (not self.P))
-                except (AttributeError, *FAILURES):
+                except (AttributeError, *FAILURES) as failure:
+                    if isinstance(failure, ERRORS) and not is_lost(code(failure)):
+                        about = dict(at=self.at, t0=t["t0"], mode=self.mode, shape="rollback")
+                        self.shared.emit(e="error", code=code(failure), text=str(failure)[:200], **about)
                     with contextlib.suppress(Exception):
                         self.s.drop()
                     self.s = None
@@ -231,6 +236,7 @@ class Client:
         self.t["way"] = how
         try:
             for sql in ALONE[self.engine][how]:
+                self.t["sql"] = sql[:120]
                 rows = self.s.query(sql.format(k, random.getrandbits(30)))
             s = int(rows[0][-1])
         except ERRORS as error:
@@ -572,19 +578,21 @@ class Crowd:
 
     def found(self, clients):
         self.clients = clients
-        clients.connect().query(f"CREATE {'SCHEMA' if clients.engine == 'postgres' else 'DATABASE'} {DATABASE}")
+        clients.connect_patiently().query(
+            f"CREATE {'SCHEMA' if clients.engine == 'postgres' else 'DATABASE'} {DATABASE}"
+        )
         session = self.connect()
         for sql in schema(clients.engine, self.keys):
             session.query(sql)
         for at in clients.cluster.stores():  # Local reads must find the tables too.
-            clients.dialect.read_strongly(clients.connect(at, timeout=60), f"SELECT k FROM {DATABASE}.h WHERE k = 1")
+            clients.dialect.read_strongly(clients.connect_patiently(at), f"SELECT k FROM {DATABASE}.h WHERE k = 1")
         clients.on_replacement = self.reseat
 
     def begin(self):
         self.start.value, self.keeper = now(), background(self.change_schema)
 
     def connect(self, at=ROUTER):
-        return self.clients.connect(at, timeout=60, database=DATABASE)
+        return self.clients.connect_patiently(at, database=DATABASE)
 
     def reseat(self, old, new):
         self.seats[list(self.seats).index(old)] = new

@@ -15,7 +15,7 @@ def holds(value, sign, bound):
 
 
 def kind_of(t):
-    return f"{t['shape']} {t.get('way', '')}".strip()
+    return f"{t['shape']} {t.get('way', '')}".strip() + f": {t['result']}"
 
 
 def leader(number):
@@ -32,9 +32,14 @@ class ContentionCheck:
         self.hold = lambda promises, holds, what, *evidence: hold(promises, holds, "contenders: " + what, *evidence)
         self.ops = {t["op"]: t for t in history["txn"] if "op" in t}
         self.logged = {entry["txn"]: entry["pos"] for entry in history["log"]}
+        self.unprepared = {t.get("txn") for t in history["txn"] if "unprepared" in t and t["code"] in (1317, 3024)}
         self.answers()
         if history["contended rows"]:
             self.rows(), self.writes(), self.lookups(), self.reads(), self.snapshots()
+
+    def after(self, t):
+        """Keeps the findings of one known issue apart from all others."""
+        return ", after an interrupted preparation" * (t["txn"] in self.unprepared)
 
     def answers(self):
         h = self.h
@@ -42,7 +47,8 @@ class ContentionCheck:
             if t.get("code") == 0:
                 self.hold("D1 D7 D28", False, f"a row or a value is missing, on a {t.get('role')} ({t['shape']})", t)
             elif "code" in t:
-                is_due = is_documented(t) or "serializable mode in a hot standby" in t["text"]
+                is_stock = t.get("role") == "replica" and "serializable mode in a hot standby" in t["text"]
+                is_due = is_documented(t) or is_stock
                 self.hold("D28", is_due, f"{kind_of_error(h, t)} ({t['shape']})", t)
             if t.get("code") == 1180 and t.get("txn") and t["result"] == "error" and self.engine != "postgres":
                 self.hold("D21", t["txn"] in t["text"], "1180 lacks the ID", t)
@@ -66,6 +72,8 @@ class ContentionCheck:
             is_brief = own >= acknowledged(it["t0"] - lease / 3)
             where = "on a primary that has just been replaced" if is_brief else "on another member"
             self.hold("D54", own >= acknowledged(it["t0"]), f"/health/primary passes {where}", it)
+            is_alone = any(wait["t0"] + lease < it["t0"] and it["t1"] < wait["t1"] for wait in self.h["no majority"])
+            self.hold("D54", not is_alone, "/health/primary passes without a majority", it)
 
     def rows(self):
         first = self.h["contended rows"][0]["rows"]
@@ -81,7 +89,8 @@ class ContentionCheck:
             collections.Counter(),
         )
         for t in sorted(hot, key=lambda t: self.logged[t["txn"]]):
-            if t.get("bare") and (t["result"] == "ok" or holds(sums[t["keys"][0]], *t["guard"])):
+            was_sent = t["result"] != "not sent"
+            if t.get("bare") and was_sent and (t["result"] == "ok" or holds(sums[t["keys"][0]], *t["guard"])):
                 self.places[t["op"]] = t["keys"]
             sums.update(dict.fromkeys(self.places.get(t["op"], ()), t["op"]))
         self.pos = {
@@ -123,13 +132,12 @@ class ContentionCheck:
             is_in = op in self.places
             self.hold("D16" + " D115" * (self.engine == "mariadb"), "miscount" not in t, "a count is wrong", t)
             if t.get("txn"):
-                self.hold(
-                    "D23", self.by_txn.setdefault(t["txn"], t) is t, "an ID was given twice", t, self.by_txn[t["txn"]]
-                )
+                first = self.by_txn.setdefault(t["txn"], t)
+                self.hold("D23", first is t, "an ID was given twice" + self.after(t), t, first)
                 self.hold(
                     "D23 D162",
                     (t["txn"] in self.logged) == is_in,
-                    f"the log and the rows disagree about an ID ({t['shape']})",
+                    f"the log and the rows disagree about an ID ({t['shape']}){self.after(t)}",
                     is_in,
                     t,
                 )
@@ -177,7 +185,7 @@ class ContentionCheck:
                 self.hold(
                     "B15 D22" + " D24" * it.get("races", False),
                     it["status"] == truth,
-                    f"{truth}, but reads {it['status']} ({kind_of(t)})",
+                    f"{truth}, but reads {it['status']} ({kind_of(t)}){self.after(t)}",
                     it,
                     t,
                 )

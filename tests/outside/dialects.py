@@ -26,7 +26,10 @@ class MySql:
         self.cluster, self.connect = cluster, connect
 
     def found(self):
-        self.connect(database=None).query("CREATE DATABASE IF NOT EXISTS test")
+        self.connect(database=None, is_patient=True).query("CREATE DATABASE IF NOT EXISTS test")
+
+    def is_half_dropped(self, session, sql):
+        return False
 
     def tables(self, session):
         return [
@@ -91,12 +94,17 @@ class Postgres:
     def found(self):
         """The workload deadlocks often, and by default the server would take a second to notice each time."""
         login = tomllib.loads(Path(self.cluster.dir, "admin.toml").read_text())["login"]
-        self.connect(user=login["user"], password=login["password"]).query(
+        self.connect(user=login["user"], password=login["password"], is_patient=True).query(
             """CREATE SCHEMA test AUTHORIZATION test;
             ALTER ROLE test SET deadlock_timeout = '10ms';
             CREATE USER reader PASSWORD 'reader' IN ROLE pg_read_all_data;
             CREATE USER writer PASSWORD 'writer' IN ROLE test"""
         )
+
+    def is_half_dropped(self, session, sql):
+        """Whether it is a `DROP DATABASE` that has left its database in the catalog, but of no use."""
+        name = sql.startswith("DROP DATABASE") and sql.split()[-1]
+        return bool(name and session.query(f"SELECT 1 FROM pg_database WHERE datname = '{name}' AND datconnlimit = -2"))
 
     def tables(self, session):
         sql = "SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname IN ('ddl', 'test')"
@@ -116,7 +124,8 @@ class Postgres:
 
     def read_strongly(self, session, sql):
         if session.value("SELECT synod_role()") != "primary":
-            session.query(f"SELECT synod_wait({self.connect().value('SELECT synod_position()')}, 5000)")
+            position = self.connect(is_patient=session.is_patient).value("SELECT synod_position()")
+            session.query(f"SELECT synod_wait({position}, {50000 if session.is_patient else 5000})")
         return session.query(sql)
 
     def read_with_a_bound(self, session, sql):

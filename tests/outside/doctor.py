@@ -12,7 +12,7 @@ import sys
 
 sys.dont_write_bytecode = True
 from check import CHECKED, Check, load
-from service import calm, epoch
+from service import OTHER_KEYS, SPLIT, calm, epoch
 
 
 def middle(events, wanted=bool):
@@ -205,6 +205,45 @@ def well_commit(h):
     return middle(h["write"], lambda w: w["pos"] and w["shape"] == "one request" and is_calm(w))
 
 
+def doubt_beside_a_kill(h):
+    w = well_commit(h)
+    w.update(result="error", code=1180, text=w["txn"])
+    h["kill"] = [dict(victim=w["session"] + 1, t0=w["t0"], t1=w["t1"])]
+
+
+def hide_the_primary(h):
+    is_calm = calm(h)
+    middle(h["write"], lambda w: w["role"] == "replica" and w.get("code") == 1290 and is_calm(w)).update(text="")
+
+
+def change_an_outcome(h):
+    """The second one is that of a known issue."""
+    it = middle(h["outcome"], lambda it: it["status"] == "unclear")
+    h["outcome"].append({**it, "status": "aborted"})
+
+
+def half_a_drop(h):
+    change = middle(h["schema"], lambda it: it["status"] == "unclear")
+    h["schema"].insert(0, {**change, "took": False, "spoiled": True, "result": "no answer", "status": "aborted"})
+
+
+def split(text, later):
+    """A store is rebuilt after a crash, and a `GRANT` is sent then, or so much later."""
+
+    def spoil(h):
+        t = h["well"][-1]["t1"] + 1000
+        h["stop"].append(dict(at=1, part="store", t1=t))
+        h["upkeep"].append(dict(sql="GRANT", t0=t + later - 1, t1=t + later + 1))
+        h["said"].append(dict(by="store1.out", during="well", text=text, t0=t - 5, t1=t + 5))
+
+    return spoil
+
+
+def pass_alone(h):
+    it = middle(h["healthy primary"])
+    h["no majority"].append(dict(t0=it["t0"] - h["meta"][0]["lease"] - 0.1, t1=it["t1"] + 0.1))
+
+
 def pass_early(h):
     """The last primary passes a second before its epoch's first entry, while its predecessor still commits."""
     last = max(t["epoch"] for t in h["txn"] if t["result"] == "ok")
@@ -312,16 +351,8 @@ CASES = [
     ("D21", "a denial after a commit", lambda h: commit(h, "then a read").update(code=1290)),
     ("D21", "1180 without the ID", lambda h: commit(h, "one request").update(code=1180, text="")),
     ("D23", "a commit under another ID", lambda h: commit(h).update(txn="1-1")),
-    (
-        "D26",
-        "commits without an answer",
-        lambda h: (
-            h["fault"].clear(),
-            h["kill"].clear(),
-            h["well"].clear(),
-            [w.update(shape="release", result="no answer") for w in [commit(h)]],
-        ),
-    ),
+    ("D26", "a commit without an answer", lambda h: (h["kill"].clear(), well_commit(h).update(result="no answer"))),
+    ("D26", "the same beside another session's KILL", doubt_beside_a_kill),
     ("D28", "an undocumented error", add("error", code=1105)),
     ("D28", "an I/O error at another member's power cut", cut("write", bool, member=1)),
     ("D28", "an I/O error before a power cut", cut("write", bool, later=1)),
@@ -413,6 +444,18 @@ CASES = [
     ("B15 D22", "a schema change with no outcome", lambda h: middle(h["schema"]).update(status=None)),
     ("D36", "a panic after a failed sync", add("said", during="sound disk", text="panicked")),
     ("D37", "a lost disk excuses a difference", add("said", t1=0, during="lost disk", text="members differ")),
+    ("D37", "a lost disk excuses a misfit", add("said", t1=0, during="lost disk", text="does not fit")),
+    ("D36", "a failing disk excuses a panic", add("said", during="failed disk", text="panicked")),
+    ("D37", "a failing disk excuses a difference", add("said", t1=0, during="failed disk", text="members differ")),
+    ("D37", "a GRANT excuses a crash in an ALTER TABLE", split(f"{SPLIT}, and {OTHER_KEYS}", later=0)),
+    ("D37", "a GRANT excuses an earlier crash", split(SPLIT, later=2)),
+    ("D28", "1095 for one's own session", add("error", code=1095, shape="kill")),
+    ("D28", "1041 for a small payment", lambda h: (h["fault"].clear(), commit(h).update(code=1041))),
+    ("D38", "a process outlives a failed sync", add("failed sync", lives=True)),
+    ("D32", "1290 without the primary's name", hide_the_primary),
+    ("D22", "an outcome changes", change_an_outcome),
+    ("B15 D22", "half a DROP DATABASE called aborted", half_a_drop),
+    ("D54", "a primary passes without a majority", pass_alone),
 ]
 
 

@@ -357,6 +357,12 @@ def failed_sync(e):
     e.P.note("failed disk", part), e.P.set(f"fail-{part}", True)
     e.P.failed_part = part
     time.sleep(0.5), e.P.set(f"fail-{part}", False), time.sleep(3)
+    if os.path.islink(first := f"{e.P.flags}.fail-{part}.first"):
+        end = now() + 20
+        while os.path.exists(first) and now() < end:
+            time.sleep(0.1)
+        e.cluster.emit(e="failed sync", at=e.P.id, part=part, lives=os.path.exists(first))
+        os.remove(first)
     e.P.harmed, e.P.may_exit = False, True  # until it is well again, since a process can be slow to end
 
 

@@ -7,6 +7,7 @@ import re
 from pathlib import Path
 
 README = Path(__file__).resolve().parents[2] / "README.md"
+UNCLEAR = r"aborted, but reads unclear \({}: declined\)"  # only if it said OK and changed nothing
 ISSUES = [  # the engines, the finding, and words of the known issue
     ("mariadb postgres", "the I/O error of a failing disk", "A failing disk gives clients the server's own errors"),
     (
@@ -14,10 +15,12 @@ ISSUES = [  # the engines, the finding, and words of the known issue
         "a session (lasted|went) from recovering to (replica|primary)$",
         "recovering-session-outlives-its-role",
     ),
-    ("mariadb postgres", r"aborted, but reads unclear \(declined function\)", "a payment that a function declines"),
-    ("postgres", r"aborted, but reads unclear \((guarded|declined alone)\)", "postgres-declined-payment-reads-unclear"),
+    ("mariadb postgres", UNCLEAR.format("declined function"), "a payment that a function declines"),
+    ("postgres", UNCLEAR.format("(guarded|declined alone)"), "postgres-declined-payment-reads-unclear"),
+    ("rowstore", "after an interrupted preparation", "timed-out-preparation-keeps-its-id"),
     ("rowstore mariadb postgres", "has just been replaced", "late-answers-make-two-members-pass-as-primary"),
     ("mariadb", "after a void change", "lost-primary-is-rebuilt-after-a-change"),
+    ("mariadb", "after a crash at the end of an ALTER TABLE", "crash-at-the-end-of-an-alter-costs-the-rows"),
 ]
 
 

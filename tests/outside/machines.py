@@ -18,13 +18,19 @@ HERE = "192.0.2.254"  # the clients, the router and the tools
 EXT4_IOC_SHUTDOWN, NOLOGFLUSH = 0x8004587D, 2
 BAD_DISK = r"""
 #include <errno.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 static int is_set(const char *flag) { return getenv(flag) && access(getenv(flag), F_OK) == 0; }
+static int fail(void) { /* leaves a link to the first process whose sync has failed */
+    char link[200], process[30];
+    snprintf(link, sizeof link, "%s.first", getenv("FAIL_IF")), snprintf(process, sizeof process, "/proc/%d", getpid());
+    return symlink(process, link), errno = EIO, -1;
+}
 static int sync_badly(long call, int fd) {
     if (is_set("SLOW_IF")) usleep(400000);
-    if (is_set("FAIL_IF")) return errno = EIO, -1;
+    if (is_set("FAIL_IF")) return fail();
     return syscall(call, fd);
 }
 int fsync(int fd) { return sync_badly(SYS_fsync, fd); }
@@ -138,6 +144,7 @@ class Member:
             ending = [self.processes.pop(part) for part in parts or ("store", "log") if part in self.processes]
         for process in ending:
             process.send_signal(how)
+            self.cluster.emit(e="stop", at=self.id, part=process.args[3])
         for process in ending:
             try:
                 process.wait(90)

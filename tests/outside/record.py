@@ -57,12 +57,15 @@ class Clients:
         self.streamed = 0  # the binlog reader's position
         self.gatekeeper, self.tails, self.on_replacement = 0, {}, lambda old, new: None
         self.dialect.found()
-        session = self.connect(timeout=120)
+        session = self.connect_patiently(timeout=120)
         for sql in [*workload.tables(self.engine), *workload.others(self.engine, self.keys)]:
             session.query(sql)
 
     def connect(self, at=ROUTER, offset=0, **how):
         return self.dialect.Session(at, self.cluster.port + offset, self.emit, **how)
+
+    def connect_patiently(self, at=ROUTER, **how):
+        return self.connect(at, **{"timeout": 60, "is_patient": True, **how})
 
     def member_of(self, session):
         """The member to which the router has led a session. Only MariaDB's verdicts need it."""
@@ -134,7 +137,11 @@ class Clients:
                 self.failed(at, t0, error, shape=step.__name__)
                 try:
                     session.role, session.query("ROLLBACK")
-                except (AttributeError, *FAILURES):
+                except AttributeError:
+                    session = None
+                except FAILURES as failure:
+                    if not is_lost(code(error)):
+                        self.failed(at, t0, failure, shape="rollback")
                     session = None
             time.sleep(random.uniform(0, 2 * pause) if session else 0.03)
 
@@ -198,6 +205,8 @@ class Clients:
         except FAILURES as error:
             if w["result"] != "ok" or shape == "then a read":
                 w.update(code=code(error), text=str(error)[:200])
+            elif not is_lost(code(error)):
+                self.failed(session.at, w["t0"], error, shape="position")
             if w["result"] == "no answer" and not is_lost(code(error)):
                 w["result"] = "error"
             if is_lost(code(error)):
@@ -212,7 +221,7 @@ class Clients:
                     session.query(sql)
             session.query("ROLLBACK")
         finally:
-            self.emit(e="write", at=session.at, sql=statements if txn else [], answers=answers, **w)
+            self.emit(e="write", at=session.at, session=session.id, sql=statements if txn else [], answers=answers, **w)
             if txn and (w["result"] != "ok" or op % 50 == 0 or shape == "call retries"):
                 self.doubts.append(txn)
                 for queue in random.choices(list(self.questions.values()), k=2):
@@ -241,8 +250,11 @@ class Clients:
     def kill(self, session):
         if ROUTER in self.writers:
             sql = random.choice([self.dialect.cancel, self.dialect.cancel, self.dialect.terminate])
-            session.query(sql.format(self.writers[ROUTER]))
-            self.emit(e="kill")
+            victim, t0 = self.writers[ROUTER], now()
+            try:
+                session.query(sql.format(victim))
+            finally:
+                self.emit(e="kill", victim=victim, t0=t0)
 
     # Reads.
 
@@ -330,14 +342,17 @@ class Clients:
                         result="no answer" if is_lost(code(error)) else "error",
                     )
                 while change["txn"] and change["status"] in (None, "pending") and now() < change["t1"] + 200:
+                    t0 = now()
                     try:
                         session = self.connect()
                         status = session.value(f"SELECT synod_txn_status('{change['txn']}')")
                         if change["result"] != "ok":
                             found = set(workload.objects(session.query, self.engine))
                             change["took"] = bool(found & set(adds) or set(removes) - found)
+                            change["spoiled"] = self.dialect.is_half_dropped(session, sql)
                         change["status"] = status
-                    except FAILURES:
+                    except FAILURES as error:
+                        self.failed(ROUTER, t0, error, shape="settling")
                         time.sleep(0.1)
                 if change["txn"]:
                     self.emit(e="schema", **change)
@@ -425,7 +440,7 @@ class Clients:
     def finish(self, at):
         """Once the cluster is idle: a member's rows, and its verdict on every doubtful transaction."""
         try:
-            session = self.connect(at, timeout=60)
+            session = self.connect_patiently(at)
             state = self.state(session)
             tables = self.dialect.tables(session)
             self.emit(

@@ -8,14 +8,17 @@ import re
 DENIALS = {1020, 1040, 1041, 1205, 1213, 1290, 1317, 1412, 1927}
 CLOSED = {2003, 2006, 2013}  # A driver's other errors say that an answer had the wrong shape.
 DOCUMENTED = DENIALS | CLOSED | {1180}
-DEADLINES, LATE_KILLS = {1969, 3024}, {1094, 1095}
+DEADLINES, LATE_KILL = {1969, 3024}, 1094
 TIMED = {"B13", "B14", "D39", "D46", "D53"}  # which a short run does not judge
 RECONNECTING = 0.1  # seconds that our own clients may add to a gap
 CRASHES = ["panicked", "got signal", "Assertion", "PANIC", "terminated by signal 6", "terminated by signal 11"]
+BUGS = ["panicked", "signal 11", "members differ"]  # which no failing disk explains
 ALARMS = ["rows are damaged", "aside", "diverged", "members differ", "does not fit"]
 VOID = "is void since its primary was lost"
 AFTER_A_VOID = ", after a void change"  # keeps the findings of one known issue apart from all others
 SPLIT = "in the middle of a schema change"
+OTHER_KEYS = "its foreign keys are not as they were"  # only after a plain `ALTER TABLE`
+AFTER_AN_ALTER = ", after a crash at the end of an ALTER TABLE"
 SPLITTABLE = (  # A crash inside any other change must cost no rows.
     r"SET STATEMENT|GRANT|ANALYZE|DROP TABLE \S+,|ALTER TABLE m |.* PARTITION "
     r"|(CREATE|DROP)\b[^(]* (VIEW|TRIGGER|FUNCTION|PROCEDURE|EVENT|DATABASE|SEQUENCE) "
@@ -56,7 +59,7 @@ def is_documented(event):
     return (
         event["code"] in DOCUMENTED
         or (event["code"] in DEADLINES and has_deadline)
-        or (event["code"] in LATE_KILLS and shape.startswith("kill"))
+        or (event["code"] == LATE_KILL and shape.startswith("kill"))
         or (event["code"] == 1644 and shape.startswith("call"))
     )
 
@@ -159,6 +162,8 @@ class ServiceCheck:
             )
         for event in h["exit"]:
             self.hold("D36", event["harmed"], "a process ended unasked", event)
+        for sync in h["failed sync"]:
+            self.hold("D38", not sync["lives"], "a process outlives a failed sync", sync)
         for said in h["said"]:
             self.alarm(said)
         for kept in h["kept"]:
@@ -180,23 +185,27 @@ class ServiceCheck:
                 self.hold("B1", run.get("status") == 0, "synod load did not exit with 0", run)
 
     def alarm(self, said):
-        if said["during"] == "failed disk":
+        says = lambda *words: any(word in said["text"] for word in words)
+        if said["during"] == "failed disk" and not says(*BUGS):
             return  # its disk had gone
-        if any(word in said["text"] for word in CRASHES):
+        if says(*CRASHES):
             self.hold("D36", False, "a process crashed", said)
         else:
-            is_rebuilt = said["during"].startswith("lost disk") and "members differ" not in said["text"]
+            is_rebuilt = said["during"].startswith("lost disk") and not says("members differ", "does not fit")
             is_due = is_rebuilt or said["during"] == "no member" or self.is_for_a_plant(said) or self.is_split(said)
-            self.hold(
-                "D37", is_due, "rows were set aside, or said to differ" + AFTER_A_VOID * (VOID in said["text"]), said
-            )
+            cause = AFTER_A_VOID * says(VOID) + AFTER_AN_ALTER * says(OTHER_KEYS)
+            self.hold("D37", is_due, "rows were set aside, or said to differ" + cause, said)
 
     def is_split(self, said):
-        """Whether it blames a crash in a schema change, and one was under way that D37 does not cover."""
-        if SPLIT not in said["text"]:
+        """Whether it blames a crash in a schema change, and one that D37 does not cover was under way at that crash."""
+        if SPLIT not in said["text"] or OTHER_KEYS in said["text"]:
             return False
         sent = self.h["schema"] + self.h["upkeep"] + self.h["request"]
-        near = [it["sql"] for it in sent if said["t0"] - LAG < it["t1"] and it["t0"] < said["t1"]]
+        since = max((well["t1"] for well in self.h["well"] if well["t1"] <= said["t0"]), default=0)
+        ends = [(it["t1"], f"{it['part']}{it['at']}.out") for it in self.h["stop"] + self.h["exit"]]
+        ends += [(it["t0"], f"store{it['at']}.out") for it in self.h["failed disk"]]
+        crashes = [t for t, by in ends if by == said["by"] and since < t < said["t1"]]
+        near = [it["sql"] for it in sent if any(it["t0"] < t < it["t1"] + LAG for t in crashes)]
         return any(re.match(SPLITTABLE, sql) for sql in near)
 
     def failover(self, hurt, before, after):
@@ -245,8 +254,19 @@ class ServiceCheck:
         for event in h["later error"]:
             self.hold("D28", event["code"] in DOCUMENTED | DEADLINES, kind_of_error(h, event), event)
         for event in h["write"] + h["txn"]:
-            if event.get("role") == "primary" and event.get("code") == 1290 and self.is_calm(event):
-                self.hold("D28", False, "1290 from the primary of a well cluster", event)
+            if event.get("code") == 1290 and self.is_calm(event):
+                self.hold("D28", event.get("role") != "primary", "1290 from the primary of a well cluster", event)
+                if event.get("role") == "replica":
+                    is_named = re.search(r"member \d (is, )?at ", event["text"])
+                    self.hold("D32" * (self.engine != "postgres"), is_named, "1290 does not name the primary", event)
+            if event.get("code") == 1041:
+                is_full = any(it["name"] == "full-disks" and self.is_beside(event, it) for it in h["fault"])
+                self.hold("D28", is_full, "1041 for a transaction within the limits", event)
+        first = {}
+        for it in h["lookup"] + h["outcome"]:
+            if it["status"] != "pending":
+                other = first.setdefault(it["txn"], it)
+                self.hold("D22", other["status"] == it["status"], "an ID has two outcomes", other, it)
         for event in h["binary"]:
             self.hold("D28", False, "a function of Synod's gave bytes, not text", event)
         for session in h["session"]:

@@ -60,8 +60,9 @@ def code(error):
 class Session:
     """A subclass has `answers`, which gives for each statement its rows or else its count."""
 
-    def __init__(self, at, port, emit, timeout=12, database="test", user="test", password=None):
-        self.at, self.emit, self.ready, self.timeout = at, emit, False, timeout
+    def __init__(self, at, port, emit, timeout=12, database="test", user="test", password=None, is_patient=False):
+        """A patient one waits as long for its login as for an answer. That is for those who have no second try."""
+        self.at, self.emit, self.ready, self.timeout, self.is_patient = at, emit, False, timeout, is_patient
         self.open(
             database, host=f"192.0.2.{at}" if at else "127.0.0.1", port=port + at, user=user, password=password or user
         )
@@ -86,7 +87,7 @@ class MySqlSession(Session):
             **login,
             database=database,
             autocommit=True,
-            connect_timeout=1,
+            connect_timeout=self.timeout if self.is_patient else 1,
             read_timeout=self.timeout,
             write_timeout=self.timeout,
             client_flag=pymysql.constants.CLIENT.MULTI_STATEMENTS,
@@ -114,7 +115,11 @@ class MySqlSession(Session):
             if len(kept) > 60:
                 link._execute_command(0x19, struct.pack("<I", kept.pop(random.choice(list(kept)))))
             link._execute_command(0x16, sql)
-            _, kept[sql], columns, count = struct.unpack_from("<BIHH", link._read_packet().get_all_data())
+            try:
+                _, kept[sql], columns, count = struct.unpack_from("<BIHH", link._read_packet().get_all_data())
+            except pymysql.Error as error:
+                error.is_of_a_preparation = True
+                raise
             for _ in range(columns + bool(columns) + count + bool(count)):
                 link._read_packet()
         n, cursor = len(values), sql.startswith("SELECT") and random.random() < 0.3
@@ -171,7 +176,12 @@ class PostgresSession(Session):
         options = f"-c search_path={database} {options}"
         try:
             self.link = psycopg.connect(
-                **login, dbname="test", options=options, autocommit=True, connect_timeout=2, sslmode="disable"
+                **login,
+                dbname="test",
+                options=options,
+                autocommit=True,
+                connect_timeout=self.timeout if self.is_patient else 2,
+                sslmode="disable",
             )
         except psycopg.OperationalError as error:
             if not (refusal := re.search(r"(?:FATAL|ERROR): +(.*)", str(error))):
