@@ -2759,4 +2759,7 @@ Each check was made by somebody who had not written the change.
 - **`status-advises-a-vouch-that-loses-a-forces-writes.py`** vouches even without advice, and the advice alone fails it. *Check: stricter.*
 - **`Home`**, in `synod-cluster`, ends a run of CI in which a test hangs. *Check: it weakens no assertion,* but leaves other tests' clusters running. That it acts only in CI came after the check.
 - **The outside check** [lost many excuses](outside-excuses.md). D53 now counts all clients' commits, and D54 takes its epochs from the log nodes, since both had raised false alarms. A procedure's own 1644 no longer denies its note.
-  `known.py` newly takes a session that outlives `recovering`, and on MariaDB a declined function's `unclear`. *Check: pending.* Only the one who merged it has read it, and not all of it.
+  `known.py` newly takes a session that outlives `recovering`, and on MariaDB a declined function's `unclear`. *Check: stricter, but for those two labels, which still break their promises.* An independent check found, by reading, that the three changes for false alarms hide nothing, and by a run, that one excuse hid a broken D37.
+  It [narrowed that and others](outside-excuses.md#an-independent-check).
+- **That check's own changes** are stricter, with four exceptions. 1969 is right for a read under `SET STATEMENT max_statement_time`, which had raised a false alarm. A change that a crash could split counts for 2 s before the crash, and no longer for 2 s before the boot.
+  Logins and reads that set the tables up, or fetch the final rows, wait up to a minute. `known.py` takes two more listed issues. *Check: pending.*
