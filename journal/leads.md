@@ -26,13 +26,13 @@ A named script is in tests/fixed-bugs or tests/known-bugs, and was played once. 
 | `member replace` of a log-only member | `interrupted-replace-forgets-the-log-only-member.py` | Known |
 | Four full and three log-only members get stuck | `log-only-member-that-returns-first-blocks-all-votes.py` | Known |
 | A store dies early in a dispute | `store-that-dies-in-a-dispute-stops-writes-for-good.py` | Known |
-| Power cuts that lose writes, wrong clocks | Not tried | |
+| Power cuts that lose writes, wrong clocks | At 92187778, on all engines: ext4 disks shut down without a flush, and clocks that jump by -10 minutes to 40 days, beside payments, reads and lookups | Held |
 | A MariaDB member called its rows damaged | 42 faults beside 637 rounds of `CREATE` and `DROP` or `TRUNCATE`. No lost writes or disk faults | Not seen |
 | The exact limits of size | Row store: 100,000 and 100,001 rows; 63, 64 and 65 MiB | Exact. But 1197 undoes only its statement, and `COMMIT` then commits the rest. That fits row-store.md, and not the promise that it leaves nothing |
 | A full `/dev/shm` | PostgreSQL, with a crash of the primary | 0 of 614 payments lost. The crashed member waited for room |
 | No free inodes | PostgreSQL and the row store, on all disks at once | 0 of 435 lost, and all came back with room and `synod up`. Meanwhile there is no primary, and log nodes exit, against guarantee 22. No script |
 | A slot on a deposed primary | `postgres-slot-outlives-its-term.py`, `postgres-returning-slot-skips-rows.py` | Gone |
-| Separate disks for log and store | Not tried | |
+| Separate disks for log and store | At 92187778, on all engines: each disk cut, frozen, filled, emptied, rolled back or swapped by itself, also amid changes of members | Held. **New:** `log-disk-hides-that-a-force-took-writes.py` |
 | A write that fails to be prepared keeps its ID | `unprepared-write-keeps-its-id.py`; 1111, 1193, 1367 and 1582 by hand on the row store | Gone |
 | A procedure spends the ID that it returns | `procedure-spends-the-id-that-it-returns.py` | Gone: `unclear` |
 | A `CALL`'s count shows an unchosen row | `call-counts-an-unchosen-row.py` | Known |
@@ -77,14 +77,16 @@ A named script is in tests/fixed-bugs or tests/known-bugs, and was played once. 
 | A mistake in the options file | Reload and switchover | Still healthy, and then that member is down |
 | Voids on the row store | Five shapes | `void-of-a-part-stops-at-every-later-part.py`. No wrong row |
 | Abandoning a force | Not run | A known issue |
-| `cert renew`, the "trimmed" message, contradicting logs, dashboard, alerts | Not tried | |
+| `cert renew`, dashboard, alerts | Not tried | |
+| The "trimmed" message | At 92187778, with a member down | **New:** `tail-hangs-at-a-trimmed-position.py`, `archiver-hangs-at-a-trimmed-position.py` |
+| Contradicting logs | At 92187778, by hand on the row store: two logs of three put back and vouched for, a payment, and then the third returns | The two lose their votes, and writes stop. A force would keep only the third's side, and refuses for the others' rows. No log was marked `contradicted` |
 | Void of an early part | First, middle and the last two | `void-of-a-part-stops-at-every-later-part.py` |
 | Void of a `DROP` and the next `CREATE` | With a later payment, and a restore | Held: the payment is named and void |
 | Removing the last good copy on PostgreSQL | Removal beside two doubted copies | Refused. No loss |
-| Trimming on doubted rows | Its script | Fixed. Stopped or overruled rows were not tried |
+| Trimming on doubted rows | Its script | Fixed. By hand at 92187778, a store that had stopped at a record kept the log whole too. Overruled rows were not tried |
 | A kill or a trigger beside reordering | 1,093 `KILL QUERY`s, and a trigger that reads `ROW_COUNT()`, beside 18,798 payments | Answers and rows agreed. A kill that is merely missed would not show |
 | A rebuild from a wrong standby on PostgreSQL | Not run | A known issue |
-| A silent member's clock | Not tried | |
+| A silent member's clock | At 92187778, by hand: a replica is 25 s ahead and crashes, and then the other is as far ahead | The dead one still counts, so commits are 25 s ahead, and status blames the primary's right clock. It takes two wrong clocks within an hour. No script |
 | `archive_command`; `pg_dumpall` | Not run | Known issues |
 | First extensions, direct I/O, failover slots, decoding on a replica | Not tried | |
 | Torn maps, lost writes, old files, slots, `pg_multixact`, a quiet log | Their six scripts | Fixed |
