@@ -21,7 +21,7 @@ A named script is in tests/fixed-bugs or tests/known-bugs, and was played once. 
 | `tail` omits a `LIKE temporary`'s columns, and what a failed `DROP` took | By hand, on MariaDB | Still so: only the statement, and `"error": 1051`. No script |
 | Other drivers across faults | pgJDBC, Connector/J 2.7 and four Node drivers | Held |
 | Voids and forces | `tail --follow` through a force. No void | **Shown:** `tail-skips-commits-after-a-force.py` |
-| Connector/J 3, Debezium, mixed releases | Not tried | |
+| Connector/J 3, Debezium, mixed releases | At 92187778: a binlog replica, `tail` and both ports of the router through the 144 faults of "All at once" below, and 31 cases of PHP's PDO and mysqli against a stock server. Not Connector/J 3 or Debezium, for lack of a Maven repository | Held. The row store differed only in turning autocommit back on for a persistent connection's next user |
 | A rebuild takes a standby's rows | `rebuild-takes-a-standbys-wrong-row.py` | Known |
 | `member replace` of a log-only member | `interrupted-replace-forgets-the-log-only-member.py` | Known |
 | Four full and three log-only members get stuck | `log-only-member-that-returns-first-blocks-all-votes.py` | Known |
@@ -65,13 +65,13 @@ A named script is in tests/fixed-bugs or tests/known-bugs, and was played once. 
 | Events in a rolling upgrade | Made under each release's primary | The same on all members |
 | Buckets | Three fault runs, with errors and lost answers | Held |
 | Full disks | A place of 6 MB | `create` keeps retrying. `prune` and the restore were right |
-| Voids and forces with an archive | Five voids, a force on each engine | Held |
+| Voids and forces with an archive | Five voids, a force on each engine. At 92187778, seven more forces, and seven voids beside keys | Forces held. **New:** `void-makes-a-later-cascade-take-other-rows.py` |
 | Upgrades of PostgreSQL | 16 faults, with rollbacks | Held |
-| All at once; older folders | Not tried | |
+| All at once; older folders | At 92187778: 144 faults on three engines, most of which moved one or all members to or from 97bbc832, stopped or killed. Archives of both releases. No folder from before 97bbc832 | 0 of 33,755 payments lost. **New:** `backup-that-ends-in-a-schema-change-hangs-a-restore.py` |
 | Adopting anew; following again after a restart; two folders; `'*'` | Their four scripts | Fixed |
 | `.cache` | A cut-over | Still refuses. No loss |
 | Logical slots | A cut-over | Still left behind without a word |
-| No keepalive | Not tried | |
+| No keepalive | Not tried: it names a hang, and no loss or wrong answer | |
 | `add` or `replace` without a number | Killed and run again | `interrupted-add-adds-two-members.py` |
 | `remove --config synod.toml` | Run | Refused only after 60 s |
 | A mistake in the options file | Reload and switchover | Still healthy, and then that member is down |
@@ -86,7 +86,7 @@ A named script is in tests/fixed-bugs or tests/known-bugs, and was played once. 
 | A rebuild from a wrong standby on PostgreSQL | Not run | A known issue |
 | A silent member's clock | Not tried | |
 | `archive_command`; `pg_dumpall` | Not run | Known issues |
-| First extensions, direct I/O, failover slots, decoding on a replica | Not tried | |
+| First extensions, direct I/O, failover slots, decoding on a replica | Not tried: the last three need PostgreSQL 16 or 17. On 15, at 92187778, a subscription in the cluster met 38 faults, and a slot's reader 4 | Both held |
 | Torn maps, lost writes, old files, slots, `pg_multixact`, a quiet log | Their six scripts | Fixed |
 | `ON COMMIT DROP`; `pg_commit_ts` | Not run | Known issues |
 | Orphans after OIDs wrap; a large `NOTIFY` | Not tried | |

@@ -5,6 +5,7 @@ whose defaults depend on them. Restore the end.
 Expected: the same rows as the cluster, or a refusal.
 With `control` the setting is changed before the backup. With `rebuild`, the setting is changed after the `ALTER`, and a replica that
 has lost its rows replays the log. With `unconfirmed`, a sound backup is taken after both, and the restore rejects it for such a replay.
+With `confirmed` it does so although the members have confirmed that backup.
 It is played on request.
 """
 
@@ -25,11 +26,12 @@ def change():
     cluster.restart(*replicas, primary)
 
 
+is_late = case("unconfirmed") or case("confirmed")
 if CONTROL:
     change()
-if not case("unconfirmed"):
+if not is_late:
     cluster.backup(PLACE)
-if not (CONTROL or case("rebuild") or case("unconfirmed")):
+if not (CONTROL or case("rebuild") or is_late):
     change()
 cluster.sql("ALTER TABLE loan ADD daily DECIMAL(20, 12) DEFAULT (cents / 365)")
 cluster.sql("ALTER TABLE loan ADD week INT DEFAULT (WEEK(due))")
@@ -41,9 +43,9 @@ if case("rebuild"):
     cluster.start(member, parts=["store"])
     there = wait_for("the member", lambda: cluster.sql("SELECT * FROM loan", member=member))
     verdict(here != there, f"the cluster has {here}, and the rebuilt member {there}")
-if case("unconfirmed"):
+if is_late:
     change()
-    cluster.must("backup", "create", "--to", PLACE, "--no-compare")
+    cluster.must("backup", "create", "--to", PLACE, *["--no-compare"] * case("unconfirmed"))
 cluster.wait_for_the_archive()
 verified = synod("backup", "verify", "--from", PLACE)[0]
 restored = Cluster("restored", PORT + 50)
