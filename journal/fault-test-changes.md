@@ -2759,7 +2759,11 @@ Each check was made by somebody who had not written the change.
 - **`status-advises-a-vouch-that-loses-a-forces-writes.py`** vouches even without advice, and the advice alone fails it. *Check: stricter.*
 - **`Home`**, in `synod-cluster`, ends a run of CI in which a test hangs. *Check: it weakens no assertion,* but leaves other tests' clusters running. That it acts only in CI came after the check.
 - **The outside check** [lost many excuses](outside-excuses.md). D53 now counts all clients' commits, and D54 takes its epochs from the log nodes, since both had raised false alarms. A procedure's own 1644 no longer denies its note.
-- **The SQL fuzzer** asks for its ID again after a `ROLLBACK TO` that fails first in a request of several statements, as it does after a write that could not run. [The server cannot know what followed](bugs/missing-savepoint-makes-an-id-unclear.md), so the ID read `unclear`, which ended about 4 seeds in 10 early. A replaced ID must still read `aborted`. *Check: weaker than the promise.* The manual names no `ROLLBACK TO` among the statements that make an ID `unclear`, so the fuzzer was right, and now steers round a known issue that only `missing-savepoint-amid-a-request-makes-an-id-unclear.py` still shows. It also asks again if the `ROLLBACK TO` comes last, as in `SAVEPOINT a; ROLLBACK TO s`, which reads `unclear` too though nothing follows. It accepts no new status, and a lone `ROLLBACK TO` is judged as before. Undo it with the fix.
+  `known.py` newly takes a session that outlives `recovering`, and on MariaDB a declined function's `unclear`. *Check: stricter, but for those two labels, which still break their promises.* An independent check found, by reading, that the three changes for false alarms hide nothing, and by a run, that one excuse hid a broken D37.
+  It [narrowed that and others](outside-excuses.md#an-independent-check).
+- **That check's own changes** are stricter, with four exceptions. 1969 is right for a read under `SET STATEMENT max_statement_time`, which had raised a false alarm. A change that a crash could split counts for 2 s before the crash, and no longer for 2 s before the boot.
+  Logins and reads that set the tables up, or fetch the final rows, wait up to a minute. `known.py` takes two more listed issues. *Check: pending.*
+- **The SQL fuzzer** asks for its ID again after a `ROLLBACK TO` that fails first in a request of several statements, as it does after a write that could not run. [The server cannot know what followed](bugs/missing-savepoint-makes-an-id-unclear.md), so the ID read `unclear`, which ended about 4 seeds in 10 early. A replaced ID must still read `aborted`. *Check: weaker than the promise.* The manual names no `ROLLBACK TO` among the statements that make an ID `unclear`, so the fuzzer was right, and now steers round a known issue that only `missing-savepoint-amid-a-request-makes-an-id-unclear.py` still shows. It also asks again if the `ROLLBACK TO` comes last, as in `SAVEPOINT a; ROLLBACK TO s`, which reads `unclear` too though nothing follows. It accepts no new status, and a lone `ROLLBACK TO` is judged as before. Undo it with the fix. It is undone.
 - **`a_sole_member_comes_back_unaided_from_half_a_change`**, which is expected to fail, drops a table with a space in its name, since [partitions no longer stop it](bugs/void-drop-has-dropped-a-table.md). Its former scene is a test that must pass.
   The unit test of `half_drop` now demands that a table with partitions is noted. *Check: pending.*
 - **`a_session_that_was_opened_during_recovery_ends_with_the_role_that_follows`** demanded that a session which had heard `recovering` goes on as a replica's, which the manual denies. It now demands that this one is closed, and the old outcome of one that has sent nothing.
@@ -2770,7 +2774,3 @@ Each check was made by somebody who had not written the change.
 - **`installed-plugins-option-stops-a-start.py`** demanded a start with the plain name. It now demands a refusal that names `loose_` and costs no rows, then follows that advice through both steps, and also demands that the setting holds. *Check: pending.*
 - **`other-option-keeps-deleted-rows-in-an-index.py`** and **`restore-replays-under-the-backups-old-options.py`** could no longer restart a member with the new setting. If that is refused they now put the old one back, and go on to the same verdict. The first also fails on an error or a rebuild. The second's control has the setting from the founding. *Check: pending.*
 - **`backup-has-a-view-that-was-never-summed.py`** has a case in which the view is sound, beside one with every escape, and the backup must pass. *Check: pending.*
-  `known.py` newly takes a session that outlives `recovering`, and on MariaDB a declined function's `unclear`. *Check: stricter, but for those two labels, which still break their promises.* An independent check found, by reading, that the three changes for false alarms hide nothing, and by a run, that one excuse hid a broken D37.
-  It [narrowed that and others](outside-excuses.md#an-independent-check).
-- **That check's own changes** are stricter, with four exceptions. 1969 is right for a read under `SET STATEMENT max_statement_time`, which had raised a false alarm. A change that a crash could split counts for 2 s before the crash, and no longer for 2 s before the boot.
-  Logins and reads that set the tables up, or fetch the final rows, wait up to a minute. `known.py` takes two more listed issues. *Check: pending.*

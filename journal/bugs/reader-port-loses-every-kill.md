@@ -1,15 +1,16 @@
-# The readers' port lost every `KILL QUERY`
+# The readers' port loses every `KILL QUERY`
 
-**Found by** an independent test of clients.
+**Found by** an independent test of clients. It is open.
 
-**Problem.** A driver cancels over a second connection to the same address. With two replicas that always went to the other one, which answered 1094.
+**Problem.** A driver cancels over a second connection to the same address. With two replicas that goes to the other one, which answers 1094.
 
-**Cause.** Replicas took turns, and the router cannot read a session within TLS, or move one after its login.
+**Cause.** Replicas take turns, and the router cannot read a session within TLS, or move one after its login.
 
-**What failed.** Choosing the replica by a hash of the client's address ends every case, and the script passed with it. But all sessions of one host then share a replica, against the promise that they take turns. The three tests of that promise failed, so it was undone.
+**What failed.** The script passed with each of two fixes, but both broke the promise that sessions take turns.
 
-**Fix.** While an address has waited 50 ms or more for a replica's answer, its new connections go to that replica. The oldest request counts, since a driver's time limit meets it first. **This is a partial fix.** A `KILL` of a younger request on another replica still gets 1094, as can one whose rows have begun to come.
+- Choosing the replica by a hash of the client's address puts all sessions of one host on one replica. The three tests of that promise failed.
+- Sending a new connection to the replica for which its address has waited longest still lost the `KILL` of a younger query. And an independent test found that closing a prepared statement, which has no answer, looks like a wait. One idle session then drew ten of ten new ones.
 
-**Cost.** An address's new sessions are not spread while it runs a long query. Each request at that port reads the clock once, which was not measured.
+**What is left to try.** A replica could pass a `KILL` of an unknown ID on to the others, with the user's name.
 
-**Tests.** `tests/fixed-bugs/reader-port-loses-every-kill.py`, which failed at 92187778. `tests/known-bugs/reader-port-loses-the-kill-of-a-younger-query.py` shows what is left.
+**Tests.** `tests/known-bugs/reader-port-loses-every-kill.py`. `tests/fixed-bugs/idle-reader-draws-every-session.py` guards against the second failed fix.

@@ -2,7 +2,7 @@
 //! any number of attempts may fail without its noticing.
 
 use std::future::pending;
-use std::net::IpAddr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use synod_route::Route;
@@ -45,10 +45,11 @@ impl<P: Protocol> Router<P> {
         }
     }
 
-    /// Connects to the first healthy replica that answers, or else to the primary.
-    pub(crate) async fn dial_for_reads(&self, client: Option<IpAddr>) -> Upstream {
+    /// Connects to the next healthy replica in turn that answers, or else to the primary.
+    pub(crate) async fn dial_for_reads(&self) -> Upstream {
         let Route { epoch, mut readers, .. } = self.route.borrow().clone();
-        self.readers.order(client, &mut readers);
+        let first = self.readers_dialled.fetch_add(1, Relaxed) % readers.len().max(1);
+        readers.rotate_left(first);
         for (member, address) in readers {
             let attempt = async { self.protocol.probe_replica(connect(&address).await?).await };
             if let Ok(Some((socket, greeting))) = timeout((self.lease / 2).min(REPLICA_WITHIN), attempt).await

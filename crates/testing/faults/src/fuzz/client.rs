@@ -154,12 +154,12 @@ impl<'a> Client<'a> {
         let done = results.len().min(request.len() - 1);
         request[..done].iter().for_each(|step| self.model.succeeded(step));
         match failure {
-            Failure::Error(code, _) if !DOUBTS.contains(&code) => self.recover(request, done, code)?,
+            Failure::Error(code, _) if !DOUBTS.contains(&code) => self.recover(&request[done], code)?,
             // The server has an error 1180 of its own, which it also gives for statements that commit nothing.
             Failure::Error(code, message)
                 if message.starts_with("Got error") && !self.model.is_ended_by(&request[done]) =>
             {
-                self.recover(request, done, code)?
+                self.recover(&request[done], code)?
             }
             _ => {
                 self.model.unanswered(&request[done..]);
@@ -170,8 +170,7 @@ impl<'a> Client<'a> {
     }
 
     /// Finds out what an error has left of the transaction, or else ends that.
-    fn recover(&mut self, request: &[Step], failed: usize, code: u16) -> ControlFlow<()> {
-        let step = &request[failed];
+    fn recover(&mut self, step: &Step, code: u16) -> ControlFlow<()> {
         let was_in_transaction = self.model.is_in_transaction();
         let was_ending = self.model.is_ended_by(step);
         self.model.failed(step, DENIALS.contains(&code));
@@ -196,7 +195,7 @@ impl<'a> Client<'a> {
         } else if step.role == Role::Begin || (was_in_transaction && (was_ending || may_be_over)) {
             self.model.rolled_back();
             self.aside("ROLLBACK")?;
-        } else if self.model.may_be_doubtful_after(step, request.len() == 1) {
+        } else if self.model.may_be_doubtful_after(step) {
             let answer = self.aside("SELECT synod_txn_id()")?;
             self.model.was_given_again(answer[0][0][0].parse().expect("an ID is text"));
         }

@@ -70,13 +70,9 @@ impl Model {
     }
 
     /// Whether the failed step may have been a write that could not run, with no transaction open. The ID must then be asked for again.
-    /// A `ROLLBACK TO` is no write, but the server does not parse the rest of its request, unless it `is_alone`.
-    pub fn may_be_doubtful_after(&self, step: &Step, is_alone: bool) -> bool {
+    pub fn may_be_doubtful_after(&self, step: &Step) -> bool {
         let Transaction { has_begun, has_written, id, .. } = &self.transaction;
-        self.is_manual
-            && id.is_some()
-            && !(*has_begun || *has_written)
-            && !(is_alone && step.role == Role::RollbackTo)
+        self.is_manual && id.is_some() && !(*has_begun || *has_written) && step.role != Role::RollbackTo
     }
 
     /// The server has answered that question. An ID that it has replaced must read `aborted`.

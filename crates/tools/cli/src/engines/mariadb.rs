@@ -185,12 +185,6 @@ impl Driver for MariaDbDriver {
         effects::of(schema, next)
     }
 
-    fn opened_tables(&self, payload: &[u8]) -> Vec<String> {
-        let Ok(Record::WriteSet { events, .. }) = Record::decode(payload) else { return Vec::new() };
-        let name = |names: [&[u8]; 2]| names.map(String::from_utf8_lossy).join(".");
-        synod_mariadb_record::tables(events).map(name).collect()
-    }
-
     fn describer(&self) -> Box<dyn Describer> {
         Box::new(Self)
     }

@@ -202,11 +202,6 @@ pub trait Driver: Sync {
         Vec::new()
     }
 
-    /// The tables that the record `payload` has opened for writing, whether or not it has rows of them.
-    fn opened_tables(&self, _payload: &[u8]) -> Vec<String> {
-        Vec::new()
-    }
-
     /// Something that turns its records into what `synod tail` prints.
     fn describer(&self) -> Box<dyn Describer>;
 }
@@ -245,16 +240,12 @@ pub enum Effect {
     Drops(String),
     /// It gives the first table the second name.
     Renames(String, String),
-    /// It may remove a foreign key of the table.
-    Frees(String),
-    /// It is no schema change, and may cascade to rows of the table, which the log then lacks.
-    Cascades(String),
 }
 
 impl Effect {
     /// Names the tables as a server does that ignores their case.
     pub fn fold_case(&mut self) {
-        use Effect::{Alters, Cascades, Divides, Drops, Empties, Frees, Refers, Renames, Replaces, Uses};
+        use Effect::{Alters, Divides, Drops, Empties, Refers, Renames, Replaces, Uses};
         if let Renames(_, to) = self {
             *to = to.to_lowercase();
         }
@@ -262,8 +253,6 @@ impl Effect {
         | Refers(it, _)
         | Alters(it, _)
         | Divides(it)
-        | Frees(it)
-        | Cascades(it)
         | Empties(it)
         | Replaces(it)
         | Drops(it)

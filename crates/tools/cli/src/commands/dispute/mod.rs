@@ -180,7 +180,7 @@ async fn void(
     explain_void(poll, stakes, with_dependents);
     ensure!(
         with_dependents || !stakes.needs_dependents(),
-        "nothing was changed: later transactions were written for tables as this record left them. To void those \
+        "nothing was changed: later transactions were written for tables as this schema change left them. To void those \
          too, repeat with --with-dependents"
     );
     let mut records = vec![(stakes.position, stakes.id)];
@@ -197,7 +197,7 @@ async fn void(
     check_void(&poll, stakes, without_dispute)?;
     ensure!(
         !stakes.undone.has_tables() || stakes.latecomers(&poll).await?.is_empty(),
-        "nothing was changed: transactions that depend on this record are still being committed. Stop the \
+        "nothing was changed: transactions that depend on this schema change are still being committed. Stop the \
          primary's store, and run this again"
     );
     order(remote, Ruling::Void(records.clone())).await?;

@@ -7,7 +7,7 @@ use serde_json::Value as Json;
 use synod_config::EngineKind;
 use synod_types::{Epoch, Position, Rulings, Timestamp, TxnId, Voids};
 
-use super::undone::{Undone, cascades};
+use super::undone::Undone;
 use crate::commands::tail::Describer;
 use crate::engines::{self, Effect, RecordKind, driver};
 use crate::remote::ClusterPoll;
@@ -143,8 +143,7 @@ impl Stakes {
                     epoch: txn.id.epoch,
                     voids: voids.clone(),
                 });
-                let opened = driver(engines::of_record(txn.payload)).opened_tables(txn.payload);
-                unjudged = Some((txn.position, txn.id, record, opened));
+                unjudged = Some((txn.position, txn.id, record));
             }
         }
         let mut stakes = stakes.context("the log node has not sent the record")?;
@@ -152,11 +151,7 @@ impl Stakes {
         Ok(Self { later: subscription.position().since(position), ..stakes })
     }
 
-    fn judge(
-        &mut self,
-        (position, id, record, opened): (Position, TxnId, Json, Vec<String>),
-        next: Option<&[u8]>,
-    ) {
+    fn judge(&mut self, (position, id, record): (Position, TxnId, Json), next: Option<&[u8]>) {
         let (changes, engine) = (changes_of(&record), driver(self.engine));
         let effects_of = |schema, next| {
             let mut effects = engine.effects(schema, next);
@@ -165,8 +160,7 @@ impl Stakes {
             }
             effects
         };
-        let mut effects = effects_of(&record["schema"], next);
-        effects.extend(cascades(changes, opened));
+        let effects = effects_of(&record["schema"], next);
         let mut tables = changes.iter().filter_map(|it| it["table"].as_str());
         self.has_seen_a_capital |= tables.any(|it| it.bytes().any(|it| it.is_ascii_uppercase()));
         self.epoch = id.epoch;
@@ -185,8 +179,7 @@ impl Stakes {
     }
 
     /// Whether its dependents could be applied to the wrong table or columns. Members cannot be relied on to stop: a logged row
-    /// does not tell two like tables apart, nor `UUID` from `INET6`, nor a generated column from a plain one. A cascade
-    /// takes whichever children it finds.
+    /// does not tell two like tables apart, nor `UUID` from `INET6`, nor a generated column from a plain one.
     pub fn needs_dependents(&self) -> bool {
         self.undone.has_tables() && !self.dependents.is_empty()
     }

@@ -4,9 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use serde_json::Value as Json;
 
-use crate::engines::Effect::{
-    self, Alters, Cascades, Divides, Drops, Empties, Frees, Refers, Renames, Replaces, Uses,
-};
+use crate::engines::Effect::{self, Alters, Divides, Drops, Empties, Refers, Renames, Replaces, Uses};
 
 /// Tables are named as an [`Effect`] names them.
 #[derive(Default)]
@@ -21,13 +19,11 @@ pub struct Undone {
     emptied: HashSet<String>,
     /// The names that stand for other tables, or for none.
     replaced: HashSet<String>,
-    /// Whether a foreign key may be back. The log does not say to which table it refers, so any row may have children by it.
-    has_foreign_key: bool,
     has_tables: bool,
 }
 
 impl Undone {
-    /// Whether any table has differed, even one that has been dropped since, or a cascade is voided.
+    /// Whether any table has differed, even one that has been dropped since.
     pub fn has_tables(&self) -> bool {
         self.has_tables
     }
@@ -43,13 +39,9 @@ impl Undone {
         changes.iter().any(|change| {
             let table = table_of(change);
             tables().any(|it| overlap(it, table))
-                || (self.has_foreign_key && may_cascade(change))
                 || self.rows.get(table).is_some_and(|it| it.are_under(change))
         }) || effects.iter().any(|effect| match effect {
-            Uses(name) | Alters(name, _) | Divides(name) | Replaces(name) | Frees(name) => differs(name),
-            Cascades(name) => {
-                self.emptied.contains(name) || self.rows.get(name).is_some_and(|it| it.has_former_rows)
-            }
+            Uses(name) | Alters(name, _) | Divides(name) | Replaces(name) => differs(name),
             Refers(name, columns) => is_replaced(name) || columns.iter().any(|it| has_column(name, it)),
             Renames(from, to) => differs(from) || differs(to),
             Drops(name) | Empties(name) => is_replaced(name),
@@ -65,8 +57,6 @@ impl Undone {
             self.has_tables |= !matches!(effect, Uses(_) | Refers(..));
             match effect {
                 Uses(_) | Refers(..) => {}
-                Cascades(name) => self.rows.entry(name).or_default().has_former_rows = true,
-                Frees(_) => self.has_foreign_key = true,
                 Alters(name, words) => self.altered.entry(name).or_default().extend(words),
                 Divides(name) => self.divided.extend([name]),
                 Empties(name) => self.emptied.extend([name]),
@@ -80,7 +70,7 @@ impl Undone {
     pub fn follow(&mut self, effects: Vec<Effect>) {
         for effect in effects {
             match effect {
-                Refers(..) | Divides(_) | Frees(_) | Cascades(_) => {}
+                Refers(..) | Divides(_) => {}
                 Uses(name) => _ = self.rows.entry(name).and_modify(|rows| rows.alter(&[])),
                 Alters(name, words) => _ = self.rows.entry(name).and_modify(|rows| rows.alter(&words)),
                 Empties(name) => {
@@ -116,8 +106,6 @@ struct Rows {
     columns: HashSet<String>,
     /// How many of the images are from before a change of the table, which may have given them other names.
     reshaped: usize,
-    /// Whether some are back as they were. The log does not say under which parents, so any cascade may meet them.
-    has_former_rows: bool,
 }
 
 impl Rows {
@@ -126,13 +114,12 @@ impl Rows {
         self.key.extend(columns_of(&change["key"]));
         self.columns.extend(columns_of(&change["after"]));
         self.images.push(change["after"].clone());
-        self.has_former_rows |= change["before"].is_object();
     }
 
     /// Takes note of a clause with these `words`. A column that it names may have other values now, and one of two the other's.
     fn alter(&mut self, words: &[String]) {
         if self.columns.iter().filter(|it| words.contains(it)).count() > 1 {
-            *self = Self { has_former_rows: self.has_former_rows, ..Self::default() };
+            *self = Self::default();
         } else if self.key.iter().any(|it| words.contains(it)) {
             self.names.clear();
         }
@@ -143,21 +130,6 @@ impl Rows {
         rows_of(change, "before").any(|it| self.names.contains(&it))
             || self.images[..self.reshaped].iter().any(|row| agree(row, &change["before"]))
     }
-}
-
-/// The cascades that a record with these `changes` may have: the server opens the children's tables, but logs none of their rows.
-pub fn cascades(changes: &[Json], mut opened: Vec<String>) -> Vec<Effect> {
-    let written = HashSet::<&str>::from_iter(changes.iter().map(table_of));
-    let has_cause = changes.iter().any(may_cascade);
-    opened.retain(|table| has_cause && !written.contains(&**table));
-    opened.into_iter().map(Cascades).collect()
-}
-
-/// Whether the change deletes a row, or gives it another key.
-fn may_cascade(change: &Json) -> bool {
-    let is_changed =
-        |(column, old): (&String, &Json)| change["after"].get(column).is_some_and(|new| new != old);
-    change["op"] == "delete" || change["key"].as_object().is_some_and(|key| key.iter().any(is_changed))
 }
 
 fn columns_of(row: &Json) -> impl Iterator<Item = String> {

@@ -4,7 +4,7 @@ use serde_json::Value as Json;
 use synod_mariadb_record::Record;
 use synod_mariadb_server::{Changes, tokens};
 
-use crate::engines::Effect::{self, Alters, Divides, Drops, Empties, Frees, Refers, Renames, Replaces, Uses};
+use crate::engines::Effect::{self, Alters, Divides, Drops, Empties, Refers, Renames, Replaces, Uses};
 
 /// What `ALTER TABLE` can add, drop or rename without changing what a row means.
 const KEYS: &str = "check constraint foreign fulltext index key primary spatial unique";
@@ -118,9 +118,6 @@ impl Reader<'_> {
                 effects.push(Divides(table));
                 break;
             }
-            if self.is_at("drop") && next.is_at("foreign constraint") {
-                effects.push(Frees(table.clone()));
-            }
             let renames = self.take("rename");
             let mut keeps_rows =
                 if renames || self.take("add drop") { self.take(KEYS) } else { self.take(OPTIONS) };
@@ -227,7 +224,6 @@ mod tests {
             ("ALTER TABLE t ADD UNIQUE (a, b), DROP KEY k, RENAME INDEX i TO j, LOCK = NONE", "Uses(d.t)"),
             ("ALTER TABLE t ADD KEY (a), RENAME COLUMN a TO b", "Uses(d.t) Alters(d.t, [a, to, b])"),
             ("ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES e . u (a)", "Uses(d.t) Refers(e.u, [a])"),
-            ("ALTER TABLE t DROP FOREIGN KEY k, ADD KEY (a)", "Uses(d.t) Frees(d.t)"),
             ("ALTER TABLE t RENAME TO e.table", "Uses(d.t) Renames(d.t, e.table)"),
             (
                 "ALTER TABLE t EXCHANGE PARTITION p WITH TABLE u",

@@ -2,7 +2,7 @@
 
 `COM_STMT_CLOSE` has no answer, so the router takes the session for one that waits.
 Expected: ten new sessions go to the two replicas in turn.
-Happens: all go to one.
+The bug: all go to one.
 With `control` the statement stays open.
 """
 

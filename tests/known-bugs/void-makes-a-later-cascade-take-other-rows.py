@@ -4,10 +4,8 @@ Steps: the replicas' stores are down. Move an account's payments to another acco
 `--with-dependents`, and start those stores. With `key`, the foreign key is dropped in place of the move, and that is voided.
 Expected: the payments are still there, since no transaction that wrote them is void and none has deleted them. The command may
 take the `DELETE` as a dependent, or the members may stop at it.
-The bug: the command names only the move. The members apply the `DELETE`, whose cascade is not in the log, and lose the payments.
+Happens: the command names only the move. The members apply the `DELETE`, whose cascade is not in the log, and lose the payments.
 With `control` the empty account is not deleted.
-
-More cases: key
 """
 
 from lib import *

@@ -5,8 +5,10 @@ make five more payments to that account. Void the first record with `--with-depe
 With `trigger` the record updates another hold's note, and a trigger of the holds could write notes, but does not.
 With `cascade` it does the same, and the notes have a foreign key in place of that trigger.
 Expected: no payment is void, since none has touched the record's rows.
-Happens: all six are.
+The bug: all six are.
 With `control` the hold is updated, and not deleted.
+
+More cases: trigger, cascade
 """
 
 from lib import *

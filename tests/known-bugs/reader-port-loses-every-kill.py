@@ -4,8 +4,9 @@ Drivers cancel by opening a second connection to the same address, and sending `
 A client does that four times at the readers' port. Add `rowstore` to try that engine.
 
 Expected: each query ends at once.
-The bug: each `KILL` gets 1094, "Unknown thread id", and the query runs to its end.
+What happens: each `KILL` gets 1094, "Unknown thread id", and the query runs to its end.
 With `control` the client uses the primary's port.
+It is played on request.
 
 More cases: rowstore
 """
