@@ -80,18 +80,19 @@ impl Replayer<'_> {
 
     /// The same for a backup that no other can bear out.
     async fn run_first(&self, plan: &RestorePlan) -> Result<Replayed> {
-        if self.plan_by_the_log(plan).await?.is_none() {
+        if self.plan_by_the_log(plan).await.is_none() {
             do_without_witness(&plan.backup, plan.position)?;
             return self.run(plan, &[]).await;
         }
         self.hold_against_the_log(plan, self.run(plan, &[Moment::Start]).await?, false).await
     }
 
-    async fn plan_by_the_log(&self, plan: &RestorePlan) -> Result<Option<RestorePlan>> {
-        match self.can_ask_the_log(&plan.backup) {
-            true => self.plan_from_founding(&plan.backup, plan.position).await,
-            false => Ok(None),
-        }
+    async fn plan_by_the_log(&self, plan: &RestorePlan) -> Option<RestorePlan> {
+        let backup = Some(&plan.backup).filter(|it| self.can_ask_the_log(it))?;
+        let by_log = self.plan_from_founding(backup, plan.position).await;
+        by_log
+            .inspect_err(|error| tracing::warn!("backup {} cannot be compared: {error:#}", backup.name()))
+            .ok()?
     }
 
     /// Gives the rows `copied` by `plan`, or those of the whole log if it contradicts them. It may stay silent if a trusted
@@ -103,7 +104,7 @@ impl Replayer<'_> {
         agreed: bool,
     ) -> Result<Replayed> {
         let backup = &plan.backup;
-        if let Some(to_end) = self.plan_by_the_log(plan).await? {
+        if let Some(to_end) = self.plan_by_the_log(plan).await {
             match self.compare_with_the_log(backup, &copied).await {
                 Testimony::Agrees => return Ok(copied),
                 Testimony::Silent => {}

@@ -2,7 +2,7 @@
 
 Steps: back up a quiet cluster, spoil a byte in the last segment of the archive, and restore.
 Expected: the restore needs no record of that segment, so it warns that it cannot compare, and goes on.
-Happens: it fails.
+The bug: it fails.
 With `control` nothing is spoiled.
 """
 
