@@ -41,7 +41,7 @@ impl Subscription {
         }
     }
 
-    /// The next batch, or `None` if there are more [voids](Self::voids) first. Safe to cancel.
+    /// The next batch, or `None` if the [voids](Self::voids) are sent first, which need not be more. Safe to cancel.
     pub async fn next_or_ruling(&mut self) -> Result<Option<Batch>, Error> {
         let delivery = self.connection.receiver.recv().await?;
         self.check(delivery)

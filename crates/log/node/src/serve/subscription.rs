@@ -5,17 +5,23 @@
 //! needs no protocol, and a slow reader costs one step's worth of memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use synod_client::protocol::Delivery;
 use synod_net::{Connection, Error, Sender};
-use synod_types::{Entry, Position};
+use synod_types::{Entry, Position, Voids};
 use tokio::task::{JoinSet, yield_now};
+use tokio::time::sleep;
 
 use crate::history::Reader;
 use crate::node::{Node, Shared};
 
 /// Encoding and encrypting this much holds the loop thread for about a tenth of a millisecond.
 const STEP_BYTES: usize = 256 << 10;
+
+/// A step that waits at a hole shows so many signs of life, a second apart. They outlast the wait for a silent peer, so that a
+/// subscriber hears that its place is trimmed. After them it may try another log node.
+const SIGNS_OF_LIFE: u32 = 12;
 
 pub async fn serve(node: &Shared, connection: Connection, after: Position) -> Result<(), Error> {
     let Connection { peer, mut receiver, sender, .. } = connection;
@@ -31,13 +37,13 @@ async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position, is_own: 
     let mut chosen = node.look(|node, _| node.chosen.subscribe());
     let mut views = node.look(|node, _| node.view.subscribe());
     let mut files = None;
-    let mut voids_sent = 0;
+    let mut voids_sent = Voids::new();
     loop {
         // A ruling adds no transaction, and must not wait for one.
         let woken = tokio::select! {
             biased;
             more = chosen.wait_for(|chosen| *chosen > sent) => more.map(drop),
-            ruled = views.wait_for(|view| view.membership.rulings().voids.len() > voids_sent) => ruled.map(drop),
+            ruled = views.wait_for(|view| view.membership.rulings().voids.len() > voids_sent.len()) => ruled.map(drop),
         };
         woken.map_err(|_| Error::Closed)?;
         let chosen = *chosen.borrow();
@@ -48,8 +54,8 @@ async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position, is_own: 
         // Nothing beyond `chosen` is sent in this step, so no batch overtakes a ruling that was chosen before it.
         node.look(|node, _| {
             let voids = &node.core.base().membership.rulings().voids;
-            if voids.len() > voids_sent {
-                voids_sent = voids.len();
+            if voids.len() > voids_sent.len() {
+                voids_sent = voids.clone();
                 sender.post(&Delivery::Voids(voids.clone()));
             }
         });
@@ -65,7 +71,10 @@ async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position, is_own: 
                 let reader = files.unwrap_or_else(|| node.history.reader());
                 // A set, so that a step which waits at a hole ends when the subscriber does.
                 let mut step = JoinSet::new();
-                step.spawn_on(from_files(reader, sender.clone(), sent, chosen), &node.background);
+                step.spawn_on(
+                    from_files(reader, sender.clone(), sent, chosen, voids_sent.clone()),
+                    &node.background,
+                );
                 let (sent, reader) = step.join_next().await.and_then(Result::ok).ok_or(Error::Closed)??;
                 (sent, Some(reader))
             }
@@ -87,8 +96,17 @@ async fn from_files(
     sender: Arc<Sender>,
     sent: Position,
     chosen: Position,
+    voids: Voids,
 ) -> Result<(Position, Reader), Error> {
-    match reader.read(sent).await {
+    // Repeating the voids tells the subscriber nothing new.
+    let show_life = async {
+        for _ in 0..SIGNS_OF_LIFE {
+            sleep(Duration::from_secs(1)).await;
+            sender.post(&Delivery::Voids(voids.clone()));
+        }
+        std::future::pending().await
+    };
+    match tokio::select! { read = reader.read(sent) => read, never = show_life => never } {
         Ok(entries) => {
             let sent = queue(&sender, entries.iter(), sent, chosen, usize::MAX);
             sender.flush();

@@ -2,7 +2,6 @@
 
 Expected: it notes the gap and goes on, so that the commits after a new backup can be restored (incidents.md, "A lagging archive").
 With `control` all members run.
-It is played on request.
 """
 
 from toolskit import *

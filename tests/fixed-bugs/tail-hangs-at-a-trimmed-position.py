@@ -2,7 +2,6 @@
 
 Expected: "position 1 is trimmed", as a log node says once the absent member has been silent for 3 s.
 With `control` all members run.
-It is played on request.
 """
 
 from lib import *
