@@ -2764,5 +2764,5 @@ Each check was made by somebody who had not written the change.
 - **`a_sole_member_comes_back_unaided_from_half_a_change`**, which is expected to fail, drops a table with a space in its name, since [partitions no longer stop it](bugs/void-drop-has-dropped-a-table.md). Its former scene is a test that must pass.
   The unit test of `half_drop` now demands that a table with partitions is noted. *Check: pending.*
 - **`a_session_that_was_opened_during_recovery_ends_with_the_role_that_follows`** demanded that a session which had heard `recovering` goes on as a replica's, which the manual denies. It now demands that this one is closed, and the old outcome of one that has sent nothing.
-  `a_member_names_no_role_before_the_server_is_ready` asks for the role in new sessions, and reads in the first that hears `replica`. *Check: pending.*
-- **One case of `no_later_transaction_commits_under_the_id_of_a_calls_failed_one`** demanded `committed` for a procedure that reads with autocommit off, begins anew and writes. That write may be the note of a refusal, and the manual gives `committed` only for the first transaction that used a table. It now demands `unclear`. *Check: pending.*
+  `a_member_names_no_role_before_the_server_is_ready` asks for the role in new sessions, and reads in the first that hears `replica`. *Check: the first is stricter, and the old one was wrong,* though its wait for the closing has no limit of its own. *The second has the same assertion, and is a little narrower:* it asks in no session that is older than the role, and was not run without the wait that it guards.
+- **One case of `no_later_transaction_commits_under_the_id_of_a_calls_failed_one`** demanded `committed` for a procedure that reads with autocommit off, begins anew and writes. That write may be the note of a refusal, and the manual gives `committed` only for the first transaction that used a table. It now demands `unclear`. *Check: as strict, and the old one was wrong.* It still demands one status and the exact rows, and the transaction that held the ID wrote nothing.
