@@ -70,7 +70,6 @@ pub fn load(server: Server, tip: Tip) -> Result<&'static ProviderState, String> 
         void_changes: VoidChanges::read(".".as_ref()).map_err(|error| error.to_string())?.0.into(),
         sequences: Caches::default(),
         rounds: Default::default(),
-        broken_locks: Default::default(),
         writers: Default::default(),
         sessions: Sessions::default(),
         logins: Logins::new(&metrics),

@@ -26,7 +26,6 @@ use crate::maintenance::inspect::{self, Inspections};
 use crate::maintenance::sql_thread::SqlThread;
 use crate::park::{Wakers, wait_up_to};
 use crate::process::Process;
-use crate::reads::broken_locks::BrokenLocks;
 use crate::reads::rounds::Rounds;
 use crate::reads::snapshots::Snapshots;
 use crate::schema::Schema;
@@ -58,7 +57,6 @@ pub struct ProviderState {
     pub void_changes: Mutex<Vec<TxnId>>,
     pub sequences: Caches,
     pub rounds: Rounds,
-    pub broken_locks: BrokenLocks,
     pub writers: Writers,
     pub sessions: Sessions,
     pub logins: Logins,

@@ -232,7 +232,6 @@ impl Blockers {
 pub fn evict(provider: &ProviderState, session: &Session, why: &str) {
     if !session.is_evicted() {
         tracing::warn!("closing session {} of {}: {why}", session.connection, session.user);
-        provider.broken_locks.note(session);
         session.evict();
         provider.counters.evicted.inc();
     }

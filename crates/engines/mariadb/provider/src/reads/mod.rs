@@ -1,7 +1,6 @@
 //! Strong reads. All sessions that wait share one round to a majority, and each is woken once, when this member has
 //! committed the position that the round confirmed.
 
-pub mod broken_locks;
 mod excuses;
 pub mod freshness;
 pub mod hindsight;
