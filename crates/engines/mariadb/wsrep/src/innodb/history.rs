@@ -160,8 +160,10 @@ pub(crate) unsafe fn check_overlap(
         return None;
     }
     let mut freed = FREED.lock().expect("a panic ends the process");
-    let is_early =
-        new.is_some_and(|(row, start)| freed.iter().any(|it| it.get(&row).is_some_and(|&end| start < end)));
+    // A start that a dump has given, or that a row has kept, would be the same at every try.
+    let is_early = new
+        .filter(|it| it.1 == clock::now_of(thread))
+        .is_some_and(|(row, start)| freed.iter().any(|it| it.get(&row).is_some_and(|&end| start < end)));
     if is_early && !clock::is_fixed(thread) && !thread.is_replaying_rows() {
         let why = "a row with this key was deleted after the statement began, so their versions would overlap; roll back and try again";
         return Some((TIMED_OUT, why));
