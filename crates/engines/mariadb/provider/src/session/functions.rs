@@ -1,5 +1,7 @@
 //! Synod's SQL functions.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use std::time::{Duration, Instant};
 
 use synod_config::Access;
@@ -105,6 +107,10 @@ fn if_known(position: u64) -> Result<u64, ClientError> {
 /// A session that has a role keeps it until it is closed.
 fn role(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
     let provider = ProviderState::get();
+    // The recovery may have ended since the statement began.
+    if thread.is_remote() && session::with(thread, |local| local.session.has_seen_recovery.load(SeqCst)) {
+        return Ok(Role::Recovering.to_string());
+    }
     let admission = thread
         .is_remote()
         .then(|| session::with(thread, |local| local.session.admission(&provider.standing)));
