@@ -1,7 +1,6 @@
 //! Synod's SQL functions.
 
 use std::sync::atomic::Ordering::SeqCst;
-
 use std::time::{Duration, Instant};
 
 use synod_config::Access;
