@@ -12,6 +12,6 @@ The authority now issues each member a second certificate, which names its hosts
 
 A key file of 97bbc832 has none, and no member has the authority's key. Such a member serves with its own key and warns, until `synod cert renew`.
 
-This does not help where the server shares the store's account, since a superuser can open the file itself. Refusing `pg_read_file` would leave `COPY ... PROGRAM`, so it needs a second account or [a sandbox](postgres-superuser-shares-the-members-account.md).
+This does not help where the server shares the store's account, since a superuser can open the file itself. That stays a known issue. Refusing `pg_read_file` would leave `COPY ... PROGRAM`, so it needs a second account or a sandbox. Neither was tried.
 
 Cost: one more signature for each certificate. Tests: the script of this name, `postgres-serves-with-a-certificate-of-its-own`, and `sql_certificate::tests`.

@@ -41,11 +41,6 @@ impl Account {
         Ok(Self(Some((user.uid.as_raw(), user.gid.as_raw()))))
     }
 
-    /// Whether it is the store's own.
-    pub fn is_shared(self) -> bool {
-        self.0.is_none()
-    }
-
     /// Makes it the owner of one file or folder.
     pub fn give(self, path: &Path) -> io::Result<()> {
         self.0.map_or(Ok(()), |(user, group)| lchown(path, Some(user), Some(group)))

@@ -6,7 +6,6 @@ mod link;
 mod process;
 mod programs;
 mod run_folder;
-mod sandbox;
 mod session;
 pub mod tools;
 pub mod trial;

@@ -1,6 +1,5 @@
 //! The server as a child of the store.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, PipeReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -15,7 +14,6 @@ use synod_postgres_shared::Memory;
 use synod_runtime::Fault;
 
 use super::link::Link;
-use super::sandbox::Sandbox;
 use super::{Lock, Programs, RunFolder, exit, tools};
 use crate::Error;
 use crate::folder::open_folder::OpenFolder;
@@ -90,20 +88,6 @@ impl Server {
                 command.arg(format!("--{name}={limit}"));
             }
             *limit = configured.max(*limit);
-        }
-        if programs.account.is_shared() {
-            match Sandbox::new(config) {
-                Ok(sandbox) => {
-                    sandbox.allow(File::open(dir)?)?;
-                    sandbox.allow(File::open(run.folder().path())?)?;
-                    sandbox.allow(&programs.library)?;
-                    sandbox.hold(&mut command);
-                }
-                Err(error) => tracing::warn!(
-                    "PostgreSQL's superusers can read this member's key, since Landlock cannot be used ({error}): enable that on \
-                     Linux 5.19 or later, or run the store as root"
-                ),
-            }
         }
         let (link, ends) = Link::attach(&mut command, programs, &run, lock, other_libraries.trim())?;
         let (link, pid) = (Arc::new(link), Arc::new(Mutex::new(None)));

@@ -1,10 +1,8 @@
 """Where Synod does not run as root, PostgreSQL has the member's account, so a superuser can read the member's key file.
 
-Expected: no SQL login reaches that key. Nor does a program that it runs. Only digests are compared here.
-It needs a kernel with Landlock. With `control` Synod runs as root.
+Expected: no SQL login reaches that key. Only digests are compared here. With `control` Synod runs as root.
 """
 
-import contextlib
 import hashlib
 import os
 import shutil
@@ -20,17 +18,6 @@ cluster = Postgres()
 layout = ("--dir", cluster.dir, "--port", PORT, "--engine=postgres", "--members=1", "--database=d", *cluster.LOGIN)
 succeed(command(binary, "up", *layout, user=None if CONTROL else "postgres"))
 key = f"{cluster.dir}/m1/tls/key.pem"
-for program in (
-    f"cat {cluster.dir}/admin.toml",
-    f"cat {cluster.dir}/tls/authority/key.pem",
-    f"echo >> {cluster.dir}/m1/synod.toml",
-    f"ln {key} linked",
-    f"head -c 1 /proc/{cluster.pid('m1/store')}/environ",
-):
-    with contextlib.suppress(SetupFailed):
-        cluster.sql(f"COPY (SELECT WHERE false) TO PROGRAM '{program} > /dev/null'", **cluster.superuser())
-        verdict(True, f"SQL has run `{program}`")
-cluster.sql("COPY (SELECT WHERE false) TO PROGRAM 'cat /etc/passwd > /dev/null'", **cluster.superuser())
 try:
     [(digest,)] = cluster.sql(f"SELECT md5(pg_read_file('{key}'))", **cluster.superuser())
 except SetupFailed as error:

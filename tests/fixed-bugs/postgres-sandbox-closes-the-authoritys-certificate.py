@@ -1,7 +1,7 @@
 """Where Synod does not run as root, PostgreSQL cannot read the member's `tls/ca.pem`, which is no secret.
 
-The options file names it as `ssl_ca_file`. Expected: the cluster starts. Happens: the server stops with "Permission denied".
-It needs a kernel with Landlock. The control names a copy of that file in a folder of its own.
+The options file names it as `ssl_ca_file`. Expected: the cluster starts. The bug: the server stops with "Permission denied".
+The control names a copy of that file in a folder of its own.
 """
 
 import os
