@@ -8,6 +8,6 @@
 
 **Fix.** From a foreign write or a call of `dblink` on, a lookup waits until the request ends. It may abort the block while the client is silent. Once a transaction has used `dblink`, each of its statements makes lookups wait, since the server tells of a function only as it sets an expression up.
 
-**Cost.** Each such request in a block waits for the log, if the session has had an ID. Work that the other server goes on with after the request has ended, as after `dblink_send_query` or a cancel, is beyond a lookup's reach.
+**Cost.** Each such request in a block waits for the log, if the session has had an ID. In an open block that has used `dblink`, the session's own lookup says `pending`. Work that the other server goes on with after the request has ended, as after `dblink_send_query` or a cancel, is beyond a lookup's reach.
 
 **Tests.** `tests/fixed-bugs/postgres-foreign-payment-commits-after-unclear.py`.

@@ -42,7 +42,7 @@ const ITEMS: &str = "PG_VERSION_NUM FUNC_MAX_ARGS INDEX_MAX_KEYS NAMEDATALEN FMG
     (ClassOid|ClassNameNsp|NamespaceName|InheritsParent|InheritsRelidSeqno|IndexRelid|AttributeRelidName)IndexId \
     Anum_pg_(class|namespace|inherits|index|attribute)_.* FormData_pg_(class|namespace|index|attribute) RELKIND_MATVIEW TransactionIdIsCurrentTransactionId \
     GetLatestSnapshot RegisterSnapshot UnregisterSnapshot GetHeapamTableAmRoutine ScanOptions HeapScanDescData \
-    heap_beginscan heap_setscanlimits heap_getnext heap_endscan HEAP_NATTS_MASK HEAP_HASNULL \
+    heap_beginscan heap_setscanlimits heap_getnext heap_endscan HEAP_NATTS_MASK HEAP_HASNULL HEAP_XMIN_FROZEN \
     max_worker_processes RegisterBackgroundWorker BackgroundWorkerUnblockSignals BGWORKER_SHMEM_ACCESS BGW_NEVER_RESTART \
     ProcessUtility_hook standard_ProcessUtility TransactionStmt CreatedbStmt DefElem ExecutorEnd_hook standard_ExecutorEnd \
     MyProcPort RmgrTable ParseCommitRecord XLOG_XACT_OPMASK XLOG_XACT_COMMIT XLOG_XACT_COMMIT_PREPARED \

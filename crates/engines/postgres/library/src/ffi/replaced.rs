@@ -317,9 +317,15 @@ unsafe fn fixed_part<Row>(row: &pg::HeapTupleData) -> Row {
     unsafe { row.t_data.byte_add((*row.t_data).t_hoff.into()).cast::<Row>().read() }
 }
 
+/// A frozen row keeps its writer's number, which seems to lie in the future once the numbers have wrapped.
 unsafe fn writer_of(row: &pg::HeapTupleData) -> pg::TransactionId {
+    /// `FrozenTransactionId`, which every snapshot has.
+    const FROZEN: pg::TransactionId = 2;
     // SAFETY: the caller passes a row of a table, which has such a header.
-    unsafe { (*row.t_data).t_choice.t_heap.t_xmin }
+    unsafe {
+        let is_frozen = u32::from((*row.t_data).t_infomask) & pg::HEAP_XMIN_FROZEN == pg::HEAP_XMIN_FROZEN;
+        if is_frozen { FROZEN } else { (*row.t_data).t_choice.t_heap.t_xmin }
+    }
 }
 
 /// The fixed part and the writer of the row that a cache has found, if any. It is released.

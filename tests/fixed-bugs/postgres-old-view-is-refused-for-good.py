@@ -2,7 +2,7 @@
 
 An ordinary server has a view, and is then aged by `pg_resetwal`, with a `VACUUM FREEZE` before and after each step. It is adopted.
 
-Expected: the view's row, as the ordinary server gives it. Happens: "has been changed since this snapshot was taken", at every try.
+Expected: the view's row, as the ordinary server gives it. The bug: "has been changed since this snapshot was taken", at every try.
 In the control the view is 2 billion transactions old, and not 3 billion.
 """
 
