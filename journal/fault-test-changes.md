@@ -2762,4 +2762,5 @@ Each check was made by somebody who had not written the change.
   `known.py` newly takes a session that outlives `recovering`, and on MariaDB a declined function's `unclear`. *Check: pending.* Only the one who merged it has read it, and not all of it.
 - **The SQL fuzzer** asks for its ID again after a `ROLLBACK TO` that fails first in a request of several statements, as it does after a write that could not run. [The server cannot know what followed](bugs/missing-savepoint-makes-an-id-unclear.md), so the ID read `unclear`, which ended about 4 seeds in 10 early. A replaced ID must still read `aborted`. *Check: pending.*
 - **`a_sole_member_comes_back_unaided_from_half_a_change`**, which is expected to fail, drops a table with a space in its name, since [partitions no longer stop it](bugs/void-drop-has-dropped-a-table.md). Its former scene is a test that must pass.
-  The unit test of `half_drop` now demands that a table with partitions is noted. *Check: pending.*
+  The unit test of `half_drop` now demands that a table with partitions is noted. *Check: as strict.* The expected failure keeps its kill and its message, and the former scene must now also let both tables be made again.
+- **`void-drop-has-dropped-a-table.py`** has one more table, which only its case `odd` drops, and **`way-back-passes-a-retried-replication.py`** has three more cases. *Check: the first is as strict, and fails without its fix. The second is stricter.*
