@@ -124,12 +124,8 @@ pub fn check_time_zone(thread: &Thread, table: &NewTable) -> Result<(), ClientEr
     Ok(())
 }
 
-/// Members fill a key in the server's time zone, and a replica of the binlog in that of the statement. `synod follow` is let through,
-/// since the old server has run its statement already, and the members stay alike.
+/// Members fill a key in the server's time zone, and a replica of the binlog in that of the statement.
 pub fn check_zone_of_keys(thread: &Thread, table: &NewTable) -> Result<(), ClientError> {
-    if thread.user() == wsrep::FOLLOWER {
-        return Ok(());
-    }
     let has_key = || {
         let (definition, indexes) = (Definition::parse(&table.definition), Indexes::parse(&table.definition));
         definition.zip(indexes).is_some_and(|(it, indexes)| indexes.has_key_by_zone(&it.virtual_columns))

@@ -96,10 +96,8 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), ClientError> {
     // `old_alter_table` is another name for `alter_algorithm`.
     for name in thread.overridden_variables().into_iter().filter(|name| name != "old_alter_table") {
         let is_dispensable = is_listed(DISPENSABLE, name.as_bytes());
-        // Members read `SET STATEMENT`, and the old server has already run what `synod follow` sends.
-        let may_be_missed = is_dispensable || thread.user() == wsrep::FOLLOWER;
         // None bears on dropping an event, which the server does under those that the event has set.
-        if !(is_known(&name) || (may_be_missed && sets(&name)) || thread.is_dropping_event()) {
+        if !(is_known(&name) || (is_dispensable && sets(&name)) || thread.is_dropping_event()) {
             let advice = match is_dispensable && thread.subject() == Some(Subject::Tables) {
                 true => format!("use SET STATEMENT {name} = ... FOR"),
                 false if sets(&name) => "leave it out, or give every server that value".into(),

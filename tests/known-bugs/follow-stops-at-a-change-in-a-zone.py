@@ -3,6 +3,7 @@
 The table has a key on a virtual column that reads a `TIMESTAMP`. The cluster's refusal asks for another zone, but the statement
 has run already. In the case `setting` the change has a `SET STATEMENT` that the cluster refuses.
 Expected: the cut-over succeeds. With `control` the session keeps the server's settings.
+It is played on request.
 
 More cases: setting
 """
