@@ -20,14 +20,14 @@ pub fn may_be_following(dir: &Path) -> bool {
     dir.join("mysql/synod_following.frm").try_exists().unwrap_or(true)
 }
 
-/// The statements that make such rows follow nobody, one a line. They may be repeated, and fail amid a transaction of the old server.
+/// The statements that make such rows follow nobody, one a line. They may be repeated. Rows that hold only a part of a transaction
+/// of the old server stay closed to writes.
 pub(crate) fn ending_script() -> String {
     format!(
-        "SET sql_mode = '', sql_safe_updates = 0, autocommit = 1;
-BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1146 DO 0; IF EXISTS (SELECT 1 FROM {TABLE} WHERE applied <> resume) THEN \
-SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'they hold only a part of a transaction of the old server, so restore another point'; END IF; END;
-DELETE FROM mysql.global_priv WHERE User = '{ACCOUNT}';
-DROP TABLE IF EXISTS {TABLE};
+        "SET sql_mode = '', sql_safe_updates = 0, autocommit = 1, @is_whole = TRUE;
+BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1146 DO 0; SET @is_whole = NOT EXISTS (SELECT 1 FROM {TABLE} WHERE applied <> resume); END;
+DELETE FROM mysql.global_priv WHERE User = '{ACCOUNT}' AND @is_whole;
+IF @is_whole THEN DROP TABLE IF EXISTS {TABLE}; END IF;
 "
     )
 }
