@@ -27,7 +27,7 @@ Half of a `DROP DATABASE` is finished in the same way, once any of its tables wi
 then all be gone. The test is `a_sole_member_comes_back_unaided_from_half_a_drop_of_a_database`. It costs a reading of that database's definitions and two syncs, which was not measured, and a word in `synod-drop`
 for which earlier builds ignore that file. Of 12 kills at its removals of files or just after the last, only that at the first left the member down. No power was cut in it.
 
-The rest is open, and was not tried: partitions (but for [a `DROP TABLE`](void-drop-has-dropped-a-table.md)), a `DROP DATABASE` that has dropped no table yet, `CREATE OR REPLACE`, and accounts. `a_sole_member_comes_back_unaided_from_half_a_change` is expected to fail.
+The rest is open, and was not tried: partitions, a `DROP DATABASE` that has dropped no table yet, `CREATE OR REPLACE`, and accounts. `a_sole_member_comes_back_unaided_from_half_a_change` is expected to fail.
 
 An attack killed the server inside such statements, with a temporary table, a trigger, a sequence and foreign keys among their tables. It found that `DROP TABLE a, p` was finished though a child of `p`
 would have failed it: the server that drops the rest does not object, whatever `foreign_key_checks` is. A parent's rows were lost so. InnoDB's dictionary is now asked first, and such rows wait for an operator.

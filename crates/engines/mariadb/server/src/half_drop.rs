@@ -119,18 +119,9 @@ impl HalfDrop {
             return Ok(false);
         }
         // A kill between InnoDB's commit and its removal of the file leaves that, and it would block the name.
-        for table in &self.tables {
-            let (database, name) = table.split_once('/').expect("it is in a database");
-            for file in fs::read_dir(dir.join(database))? {
-                let file = file?;
-                let rest = file.file_name().to_string_lossy().strip_prefix(name).map(str::to_ascii_lowercase);
-                if rest.is_some_and(|it| {
-                    it == ".ibd" || it == ".par" || (it.starts_with("#p#") && it.ends_with(".ibd"))
-                }) {
-                    forget(&file.path())?;
-                }
-            }
-            fs::File::open(dir.join(database))?.sync_all()?;
+        for file in self.tables.iter().map(|it| dir.join(format!("{it}.ibd"))) {
+            forget(&file)?;
+            fs::File::open(file.parent().expect("it is in a database"))?.sync_all()?;
         }
         Ok(true)
     }
@@ -180,18 +171,17 @@ fn has(dir: &Path, table: &str, extension: &str) -> bool {
     dir.join(format!("{table}.{extension}")).exists()
 }
 
-/// Whether it is there, and is no view.
+/// Whether it is there, and is no view and has no partitions.
 fn is_table(dir: &Path, table: &str) -> bool {
     let definition = fs::read(dir.join(format!("{table}.frm")));
-    definition.is_ok_and(|it| it.starts_with(&crate::definitions::TABLE))
+    definition.is_ok_and(|it| it.starts_with(&crate::definitions::TABLE)) && !has(dir, table, "par")
 }
 
-/// A condition in SQL that holds if InnoDB has none of the tables, nor any of their partitions.
+/// A condition in SQL that holds if InnoDB has none of the tables.
 pub(crate) fn are_unknown(tables: &[String]) -> String {
     let names = tables.join("', '");
     format!(
-        "NOT EXISTS (SELECT 1 FROM information_schema.INNODB_SYS_TABLES \
-         WHERE BINARY SUBSTRING_INDEX(REPLACE(name, '#p#', '#P#'), '#P#', 1) IN ('{names}'))"
+        "NOT EXISTS (SELECT 1 FROM information_schema.INNODB_SYS_TABLES WHERE BINARY name IN ('{names}'))"
     )
 }
 
@@ -244,8 +234,7 @@ fn tables_in(dir: &Path, database: &str) -> Option<Vec<String>> {
     let files = files.filter(|it| !it.starts_with(crate::REHEARSAL));
     let tables =
         files.filter_map(|it| Some(format!("{database}/{}", plain(it.strip_suffix(".frm")?.as_bytes())?)));
-    Some(Vec::from_iter(tables.filter(|it| is_table(dir, it) && !has(dir, it, "par"))))
-        .filter(|it| !it.is_empty())
+    Some(Vec::from_iter(tables.filter(|it| is_table(dir, it)))).filter(|it| !it.is_empty())
 }
 
 /// Gives `None` unless `statement` is a plain `DROP TABLE` that nothing but a foreign key could fail.
@@ -310,10 +299,9 @@ mod tests {
         for sql in ["DROP TABLE b, a", "drop tables if exists `bank`.`b`, /* c, */ none, bank.a;"] {
             assert_eq!(list(sql).as_deref(), Some("bank/b bank/a"), "{sql}");
         }
-        for rest in ["v", "con", "B", "`b``c`", "\"b\"", "b NOWAIT", "other.b", "`b c`"] {
+        for rest in ["v", "parts", "con", "B", "`b``c`", "\"b\"", "b NOWAIT", "other.b", "`b c`"] {
             assert_eq!(list(&format!("DROP TABLE IF EXISTS a, {rest}")), None, "{rest}");
         }
-        assert_eq!(list("DROP TABLE a, parts").as_deref(), Some("bank/a bank/parts"));
         assert_eq!([list("DROP TABLE a, none"), list("DROP VIEW a, b")], [None, None]);
     }
 

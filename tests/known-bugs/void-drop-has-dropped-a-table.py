@@ -1,13 +1,12 @@
 """After the manual's steps for "every copy was set aside", a `DROP` whose ID reads `void` has dropped a table.
 
-A sole MariaDB member with a trimmed log is killed between the two tables of `DROP TABLE a, b`, of which `b` has partitions.
+A sole MariaDB member with a trimmed log is killed between the two tables of `DROP TABLE a, b`.
 
 Expected: `void` means that no member has the change. Seen: `a` is gone and `b` is there. The control has no kill.
-With `odd` it also drops a table whose name is not plain, which is a known issue.
+It is played on request.
 """
 
 import signal
-import sys
 
 from lib import CONTROL, SHORT_LOG, Cluster, command, must, preloading, run, succeed, verdict, wait, wait_for
 
@@ -31,14 +30,13 @@ cluster.sql(
     "CREATE TABLE a (id INT PRIMARY KEY)",
     "INSERT a VALUES (1)",
     "CREATE TABLE b (id INT PRIMARY KEY) PARTITION BY HASH (id)",
-    "CREATE TABLE `c d` LIKE a",
 )
 cluster.trim()
 if not CONTROL:
     cluster.arm(1)
 session = cluster.connect()
 [(txn,)] = must(session, "SELECT synod_txn_id()")
-run(session, "DROP TABLE a, b" + ", `c d`" * ("odd" in sys.argv))
+run(session, "DROP TABLE a, b")
 if not CONTROL:
     cluster.kill("m1/store")
     cluster.start(1, parts=["store"])
