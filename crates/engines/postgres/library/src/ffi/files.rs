@@ -125,9 +125,13 @@ pub(super) fn after_open(path: &CStr, file: c_int) -> c_int {
     file
 }
 
-/// Fails if the server is writing a query's temporary `file`, and has no room for that.
+/// Fails if the server is writing a query's temporary `file`, and has no room for that. A base backup's small manifest is one too.
 fn check_room(file: c_int) -> io::Result<()> {
-    if server::wait_event() == pg::WAIT_EVENT_BUFFILE_WRITE { spilling::before_write(file) } else { Ok(()) }
+    if server::wait_event() == pg::WAIT_EVENT_BUFFILE_WRITE && !server::is_wal_sender() {
+        spilling::before_write(file)
+    } else {
+        Ok(())
+    }
 }
 
 /// Has `write` put `bytes` at `offset`, as `pwrite` does. Whole pages of a file with notes are written in full, or fail.
