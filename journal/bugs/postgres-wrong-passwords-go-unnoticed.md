@@ -6,8 +6,10 @@
 
 **Cause.** The library's hook for logins did nothing with a failed one.
 
-**Fix.** It counts the denial for the store's metric, and waits half a second. The wait holds a connection, so it ends once another login is refused for lack of one.
+**Fix.** It counts the denial for the store's metric. The answer is still not slowed.
 
-**Cost.** A guesser who does not wait for the answer is limited only by the number of connections.
+**What failed.** It also waited half a second, or until another login was refused for lack of a connection. An independent test of that fix sent 25 wrong passwords a second to a server with 8 free connections, and half of the right logins failed. So the wait was taken out.
 
-**Tests.** `tests/fixed-bugs/postgres-guesses-are-not-slowed.py`, `tests/fixed-bugs/postgres-wrong-passwords-go-unnoticed.py`.
+**Cost.** None.
+
+**Tests.** `postgres-wrong-passwords-go-unnoticed.py` and `postgres-wrong-passwords-keep-others-out.py` in `tests/fixed-bugs`. `tests/known-bugs/postgres-guesses-are-not-slowed.py` shows what is open.

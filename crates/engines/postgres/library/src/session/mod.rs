@@ -13,7 +13,7 @@ pub mod work;
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use synod_postgres_shared::{Door, Lsn, Slot, probe};
 
@@ -21,7 +21,6 @@ use crate::ffi::{process, roles, server};
 use crate::refusal::{Refusal, SqlState};
 use crate::{gate, spinning, store, turns};
 
-const DENIAL_DELAY: Duration = Duration::from_millis(500);
 const PROMOTION_POLL: Duration = Duration::from_millis(2);
 
 thread_local! {
@@ -62,14 +61,9 @@ pub fn admit(role: u32) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// Counts a wrong name or password, and delays the answer. The process has a connection, so that ends once others lack one.
+/// Counts a wrong name or password. A delay would keep the process's connection from those who know theirs.
 pub fn deny() {
-    let (memory, began) = (store::memory(), Instant::now());
-    memory.denied_logins.fetch_add(1, SeqCst);
-    let refused = memory.refused_logins.load(SeqCst);
-    while began.elapsed() < DENIAL_DELAY && memory.refused_logins.load(SeqCst) == refused {
-        std::thread::sleep(DENIAL_DELAY / 20);
-    }
+    store::memory().denied_logins.fetch_add(1, SeqCst);
 }
 
 /// Whether the bytes that have come begin with the router's request for strong reads, which the server must not see.
