@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `postgres-wrong-passwords-go-unnoticed.py` and `postgres-wrong-passwords-keep-others-out.py` in `tests/fixed-bugs`. `tests/known-bugs/postgres-guesses-are-not-slowed.py` shows what is open.
+**Tests.** `tests/fixed-bugs/postgres-wrong-passwords-keep-others-out.py`. The script of this name, and `postgres-guesses-are-not-slowed.py`, in `tests/known-bugs`, show what is open.

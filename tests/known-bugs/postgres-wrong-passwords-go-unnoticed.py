@@ -1,9 +1,9 @@
-"""On PostgreSQL, wrong passwords are neither slowed nor counted, so `SynodLoginsDenied` can never fire.
+"""On PostgreSQL, wrong passwords are counted, but not slowed.
 
 Steps: give the primary ten wrong passwords, one after the other.
 
 Expected: "A wrong password is logged, and answered after half a second", and the alert's metric counts them.
-The bug: each is answered at once, and the store has no `synod_sql_denied_logins_total`.
+What happens: each is answered at once.
 
 With `control` the same is done on MariaDB.
 """
