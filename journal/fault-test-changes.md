@@ -2760,8 +2760,8 @@ Each check was made by somebody who had not written the change.
 - **`Home`**, in `synod-cluster`, ends a run of CI in which a test hangs. *Check: it weakens no assertion,* but leaves other tests' clusters running. That it acts only in CI came after the check.
 - **The outside check** [lost many excuses](outside-excuses.md). D53 now counts all clients' commits, and D54 takes its epochs from the log nodes, since both had raised false alarms. A procedure's own 1644 no longer denies its note.
   `known.py` newly takes a session that outlives `recovering`, and on MariaDB a declined function's `unclear`. *Check: pending.* Only the one who merged it has read it, and not all of it.
-- **`a_single_file_that_is_put_back_after_a_crash_is_outvoted`** demanded a limit that is gone: the member is now rebuilt before it can be outvoted. `..._is_never_served` has the same scene without the comparison, and demands the right balance from the first session that can read the table. *Check: pending.*
-- **`old-page-allows-an-overdraft.py`** has four more cases, also judges the member's first answer, and demands that the member has noticed. *Check: pending.*
-- **`installed-plugins-option-stops-a-start.py`** demanded a start with the plain name. It now demands a refusal that names `loose_` and costs no rows, then follows that advice through both steps, and also demands that the setting holds. *Check: pending.*
-- **`other-option-keeps-deleted-rows-in-an-index.py`** and **`restore-replays-under-the-backups-old-options.py`** could no longer restart a member with the new setting. If that is refused they now put the old one back, and go on to the same verdict. The first also fails on an error or a rebuild. The second's control has the setting from the founding. *Check: pending.*
-- **`backup-has-a-view-that-was-never-summed.py`** has a case in which the view is sound, beside one with every escape, and the backup must pass. *Check: pending.*
+- **`a_single_file_that_is_put_back_after_a_crash_is_outvoted`** demanded a limit that is gone: the member is now rebuilt before it can be outvoted. `..._is_never_served` has the same scene without the comparison, and demands the right balance from the first session that can read the table. *Check: stricter.* It judges that session's second answer, which an old page would spoil too.
+- **`old-page-allows-an-overdraft.py`** has four more cases, also judges the member's first answer, and demands that the member has noticed. *Check: stricter.* As before, it takes an error in place of the last balance and payment.
+- **`installed-plugins-option-stops-a-start.py`** demanded a start with the plain name. It now demands a refusal that names `loose_` and costs no rows, then follows that advice through both steps, and also demands that the setting holds. *Check: weaker.* The start that it demanded still fails, and only the message is new. It also waits 60 s in place of 30. What it demands with `loose_` is stricter.
+- **`other-option-keeps-deleted-rows-in-an-index.py`** and **`restore-replays-under-the-backups-old-options.py`** could no longer restart a member with the new setting. If that is refused they now put the old one back, and go on to the same verdict. The first also fails on an error or a rebuild. The second's control has the setting from the founding. *Check: the first is stricter, and the second as strict for a change that is made on this build.* All their cases fail without the fix. With it, no test replays under other options, as a cluster still would that changed them on an earlier build.
+- **`backup-has-a-view-that-was-never-summed.py`** has a case in which the view is sound, beside one with every escape, and the backup must pass. *Check: stricter.* The damaged case has the same verdict, and fails without the fix.
