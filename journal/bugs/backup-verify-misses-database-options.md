@@ -1,13 +1,11 @@
-# `backup verify` missed a database's options
+# `backup verify` misses a database's options
 
-**Found by** a review of what backups are compared by.
+**Found by** a review of what backups are compared by. It is open.
 
 **Problem.** A MariaDB member's database got another character set outside the log, and its next backup passed.
 
-**Cause.** Databases were left out of the sums, since a mounted folder passes for one.
+**Cause.** Databases are left out of the sums, since a mounted folder passes for one.
 
-**Fix.** The options of each database that both sides have are compared. One that only one side has is still excused, and so is a replay by an earlier build, which names none. The members' own comparison is unchanged.
+**What failed.** We compared the options of each database that both sides have, and the script passed. But a database without a `db.opt` shows the server's character set. An independent test of that fix changed `collation_server` between two backups of such a one, and both `backup verify` and `restore` failed. So it was undone. Excusing a database without that file was not tried.
 
-**Cost.** By reading, a database without a `db.opt` shows the server's character set, so a change of that makes two backups contradict each other.
-
-**Test.** `tests/fixed-bugs/backup-verify-misses-database-options.py`.
+**Tests.** `tests/known-bugs/backup-verify-misses-database-options.py`. `tests/fixed-bugs/database-without-options-spoils-backup-verify.py` guards against the failed fix.

@@ -5,7 +5,7 @@
 **Cause.** The sums left the whole catalog out, since a replay has other configured users than a member had later.
 
 **Fix.** Each view, trigger, routine, event, account and grant now has a sum of its own. An account is left out, with its grants, if either side has it from a configuration.
-So is what an owner installs on each member, and what an upgrade of the server writes anew. The options of databases [came later](backup-verify-misses-database-options.md).
+So is what an owner installs on each member, and what an upgrade of the server writes anew. The options of databases are not compared.
 
 **A missing account.** If `[[users]]` takes an account over and later drops it, the log has neither step. So at first an account whose host is `%`, and that only the replay had, was no contradiction.
 A member now notes each user that it drops so, in `mysql.synod_former_users`, and its backups have that. Only those names are excused, or all if the older backup is from before that table.

@@ -27,7 +27,7 @@ pub struct RowSums {
 /// A hash of each table's definition and rows.
 type TableSums = BTreeMap<(String, String), u64>;
 
-/// The databases, views, triggers, stored programs, accounts and grants, by their names.
+/// The views, triggers, stored programs, accounts and grants, by their names.
 pub type Objects = BTreeMap<String, Object>;
 
 /// One of the [`Objects`].
@@ -163,11 +163,7 @@ impl RowSums {
         let is_gone = |owner| copied.get(owner).is_none_or(|it: &Object| it.hash == Object::GONE);
         let is_excused = |it: &&'a Object| it.is_local || (it.may_go_unlogged && is_gone(&it.owner));
         let excused = BTreeSet::from_iter(all().map(|(_, it)| it).filter(is_excused).map(|it| &it.owner));
-        let differs = |name: &String| match [replayed, copied].map(|side| side.get(name).map(|it| it.hash)) {
-            // A mounted folder passes for a database, so only the options of those that both have count.
-            [None, _] | [_, None] if name.starts_with("database ") => false,
-            [ours, theirs] => ours != theirs,
-        };
-        all().find(|(name, it)| !excused.contains(&it.owner) && differs(name)).map(|(name, _)| name.as_str())
+        let differs = |name| replayed.get(name).map(|it| it.hash) != copied.get(name).map(|it| it.hash);
+        all().find(|(name, it)| !excused.contains(&it.owner) && differs(*name)).map(|(name, _)| name.as_str())
     }
 }

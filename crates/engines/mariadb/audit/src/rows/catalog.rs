@@ -99,7 +99,7 @@ const LOCAL: &str = "WITH local AS (SELECT CONCAT(user, '@', host) AS name FROM 
 /// The starts of the names of what may reach every member outside the log: a mounted folder, what an owner installs, and
 /// what an upgrade of the server writes anew.
 const UNLOGGED: [&str; 7] = [
-    "database #mysql50#",
+    "database ",
     "function ",
     "plugin ",
     "server ",
