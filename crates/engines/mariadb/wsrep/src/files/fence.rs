@@ -184,8 +184,11 @@ impl Write {
 unsafe extern "C" fn pwrite64(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
     let Some(fence) = FENCE.get().filter(|_| is_redo(file)) else {
         scratch::before_write(file, length as u64, false);
-        // SAFETY: see above. A write has read that many bytes.
+        // SAFETY: see above. A write reads that many bytes.
         unsafe {
+            if length > 0 {
+                pages::before_write(file, std::slice::from_raw_parts(bytes.cast(), length), offset);
+            }
             let count = libc::pwrite(file, bytes, length, offset);
             if count > 0 && count == length as isize {
                 pages::note_write(file, std::slice::from_raw_parts(bytes.cast(), length), offset);

@@ -1,15 +1,16 @@
 //! Keeps InnoDB from reading a page that is older than this member has written it, as after a write that the disk has lost.
 //!
 //! Such a page has a right checksum, but its LSN gives it away. Each tablespace has a file of *notes*, with the LSN of each page.
-//! A write is noted there only once its file has been synced, and is kept in memory until then. A synced page never gets a lower
-//! LSN. So every note is a true lower bound after any crash or power cut, and none needs a sync: an old or missing one only
-//! shows less.
+//! A write is noted there only once its file has been synced, and is kept in memory until then. Before a page is written with a
+//! lower LSN, as in a recovery, its file's notes are removed for good. So every note is a true lower bound after any crash or power
+//! cut, and none needs a sync: an old or missing one only shows less.
 //!
 //! InnoDB's native asynchronous I/O would pass by these functions, so the server runs without it.
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::fs::File;
+use std::io;
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
@@ -39,6 +40,7 @@ const MAX_UNSYNCED: usize = 1 << 18;
 /// Whether each descriptor is one under which InnoDB has opened a tablespace. `close` must take no lock, since it runs after a fork.
 static IS_WATCHED: [AtomicBool; 1 << 20] = [const { AtomicBool::new(false) }; 1 << 20];
 static FILES: Mutex<BTreeMap<c_int, Watched>> = Mutex::new(BTreeMap::new());
+static REMOVAL: Mutex<()> = Mutex::new(());
 static RESTART: OnceLock<fn(&str) -> !> = OnceLock::new();
 
 #[derive(Default)]
@@ -94,6 +96,22 @@ fn is_watched(file: c_int) -> bool {
     flag(file).is_some_and(|it| it.load(SeqCst))
 }
 
+/// `bytes` are about to be written to `file`. A recovery in several batches makes a page anew, and writes it before it is complete.
+pub(crate) fn before_write(file: c_int, bytes: &[u8], offset: i64) {
+    if is_watched(file)
+        && let Some((place, lsn)) = header(bytes, offset)
+    {
+        // No other write may find the notes gone before their removal is durable.
+        let _alone = REMOVAL.lock();
+        if let Some((space, _)) = noted(file, place, bytes.len()).filter(|(_, noted)| lsn < *noted)
+            && let Err(error) = space.remove_notes().and_then(|()| File::open(".")?.sync_all())
+        {
+            eprintln!("error: cannot remove the notes of tablespace {}: {error}", space.id);
+            exit(1)
+        }
+    }
+}
+
 /// All of `bytes` have been written to `file`.
 pub(crate) fn note_write(file: c_int, bytes: &[u8], offset: i64) {
     if is_watched(file)
@@ -134,8 +152,7 @@ pub(crate) fn forget(path: &CStr) {
         && path.to_bytes().ends_with(b".ibd")
         && let Some(space) = open(path, libc::O_RDONLY).and_then(|file| Space::read(file.as_raw_fd()))
     {
-        // SAFETY: the name is a C string.
-        unsafe { libc::unlinkat(libc::AT_FDCWD, space.notes().as_ptr(), 0) };
+        let _ = space.remove_notes();
     }
 }
 
@@ -253,6 +270,16 @@ impl Space {
 
     fn notes(self) -> CString {
         CString::new(format!("{NOTES}{}", self.id)).expect("it has no NUL")
+    }
+
+    fn remove_notes(self) -> io::Result<()> {
+        // SAFETY: the name is a C string.
+        match unsafe { libc::unlinkat(libc::AT_FDCWD, self.notes().as_ptr(), 0) } {
+            0 => Ok(()),
+            _ => Some(io::Error::last_os_error())
+                .filter(|it| it.kind() != io::ErrorKind::NotFound)
+                .map_or(Ok(()), Err),
+        }
     }
 
     fn open_notes(self, flags: c_int) -> Option<File> {

@@ -4,7 +4,9 @@ The redo log is larger than the cache, so recovery takes several batches. It mak
 after each batch, with a lower LSN than the page had. The note is lowered only after the next sync.
 
 Expected: a kill costs no rows. The control lets the first recovery end. In `all` this befalls three members whose log is trimmed.
-It depends on timing. It is played on request.
+It is played on request, since the second kill can miss its moment.
+
+More cases: all
 """
 
 import os
