@@ -2772,6 +2772,6 @@ Each check was made by somebody who had not written the change.
 - **`void-drop-has-dropped-a-table.py`** has one more table, which only its case `odd` drops, and **`way-back-passes-a-retried-replication.py`** has three more cases. *Check: the first is as strict, and fails without its fix. The second is stricter.*
 - **`a_single_file_that_is_put_back_after_a_crash_is_outvoted`** demanded a limit that is gone: the member is now rebuilt before it can be outvoted. `..._is_never_served` has the same scene without the comparison, and demands the right balance from the first session that can read the table. *Check: stricter.* It judges that session's second answer, which an old page would spoil too.
 - **`old-page-allows-an-overdraft.py`** has four more cases, also judges the member's first answer, and demands that the member has noticed. *Check: stricter.* As before, it takes an error in place of the last balance and payment.
-- **`installed-plugins-option-stops-a-start.py`** demanded a start with the plain name. It now demands a refusal that names `loose_` and costs no rows, then follows that advice through both steps, and also demands that the setting holds. *Check: weaker.* The start that it demanded still fails, and only the message is new. It also waits 60 s in place of 30. What it demands with `loose_` is stricter.
+- **`installed-plugins-option-stops-a-start.py`** demanded a start with the plain name. It now demands a refusal that names `loose_` and costs no rows, then follows that advice through both steps, and also demands that the setting holds. *Check: weaker.* The start that it demanded still fails, and only the message is new. It also waits 60 s in place of 30. What it demands with `loose_` is stricter. So the old script is an expected failure again, and the new one is `plugins-option-is-refused-without-advice.py`.
 - **`other-option-keeps-deleted-rows-in-an-index.py`** and **`restore-replays-under-the-backups-old-options.py`** could no longer restart a member with the new setting. If that is refused they now put the old one back, and go on to the same verdict. The first also fails on an error or a rebuild. The second's control has the setting from the founding. *Check: the first is stricter, and the second as strict for a change that is made on this build.* All their cases fail without the fix. With it, no test replays under other options, as a cluster still would that changed them on an earlier build.
 - **`backup-has-a-view-that-was-never-summed.py`** has a case in which the view is sound, beside one with every escape, and the backup must pass. *Check: stricter.* The damaged case has the same verdict, and fails without the fix.

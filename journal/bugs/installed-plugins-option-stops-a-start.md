@@ -11,4 +11,4 @@ Adding the prefix to every option would hide mistyped ones. Loading the plugin b
 
 **Cost.** None.
 
-**Test.** `tests/fixed-bugs/installed-plugins-option-stops-a-start.py`.
+**Tests.** `tests/fixed-bugs/plugins-option-is-refused-without-advice.py`. The start still fails with the plain name, so the script of this name stays in `tests/known-bugs`.
