@@ -169,8 +169,8 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [fault-test-changes](fault-test-changes.md): every change to a fault test, and what its check found
 - [known-issues](known-issues.md): which open bugs CI plays, and what counts as a limit instead
 - [testing-97bbc832](testing-97bbc832.md): what independent tests found in that release, and what came of each lead
-- [testing-the-fixes](testing-the-fixes.md): the attempts to break each kind of fix since then
-- [leads](leads.md): what came of the suspicions that the testers had no time for
+- [testing-the-fixes](testing-the-fixes.md): the attempts to break each kind of fix since then, and the fixes that were undone
+- [leads](leads.md): what came of the suspicions that the testers had no time for, and those that are still untried
 - [outside-contenders](outside-contenders.md): more kinds of request in the outside check, and what became of its excuses
 - [outside-excuses](outside-excuses.md): the excuses by which the outside check can still miss a broken promise
 - [promises-at-bc67e875](promises-at-bc67e875.md): a verdict for each promise after the first fixes

@@ -92,3 +92,16 @@ A named script is in tests/fixed-bugs or tests/known-bugs, and was played once. 
 | Torn maps, lost writes, old files, slots, `pg_multixact`, a quiet log | Their six scripts | Fixed |
 | `ON COMMIT DROP`; `pg_commit_ts` | Not run | Known issues |
 | Orphans after OIDs wrap; a large `NOTIFY` | Not tried | |
+
+## Not tried yet
+
+These came of the tests of 92187778 and of the fixes after it. Each suspects a loss or a wrong answer, and none has been shown on the real system.
+
+| Lead | Why it is suspected |
+|---|---|
+| After a void, `ON DELETE SET NULL` and `ON UPDATE CASCADE` rewrite rows that nobody voided | The log has no rows of those either, as of [a cascading deletion](bugs/void-makes-a-later-cascade-take-other-rows.md) |
+| A restore prefers a wrong replay to a confirmed backup, after a change of `sql_mode`, or in an archive from before such changes [were refused](bugs/other-option-keeps-deleted-rows-in-an-index.md) | It was shown for `div_precision_increment`. The fix keeps that from changing, and `hold_against_the_log` still lets the log win |
+| A payment commits on another server after its lookup, through `dblink_send_query` or behind a cancel | A lookup [waits only until the request ends](bugs/postgres-foreign-payment-commits-after-unclear.md) |
+| A MariaDB member serves an old page after a power cut has taken its note back too, or under `O_DIRECT_NO_FSYNC` | [A note](bugs/old-page-allows-an-overdraft.md) is written only after a sync of its page, and is not synced itself |
+| Versions overlap on a unique key other than the primary one | [The check](bugs/history-has-two-rows-with-one-key.md) knows only the primary key |
+| A session on a recovering member still hears a later role | [The race](bugs/recovering-session-outlives-its-role.md) was mended by reading, and no script shows it |

@@ -188,6 +188,13 @@ These older sightings came back in none of them, and have left the known issues.
 With these changes, 150056, 700014, 700020 and 700021 ran for two rounds each, and found nothing.
 140045 found nothing, and 150056 ended in its first round. So what those two had shown before is still not traced, and there is still no clean hour.
 
+## At 92187778
+
+Seeds 4200000 to 4200035 ran on MariaDB for 41 minutes, and 27 were clean. Eight ended at a known issue: an ID reads `unclear` after [a missing savepoint amid a request](../tests/known-bugs/missing-savepoint-amid-a-request-makes-an-id-unclear.py).
+One more, 4200013, was spoiled by its runner, and was clean when run again.
+
+That issue fails about a quarter of the seeds, and ends them early. A change by which the fuzzer avoided it was [weaker than the promise](fault-test-changes.md), and was undone. So there is still no clean hour.
+
 ## What I got wrong
 
 - **The third case took 240 seeds and three changes.** I first blamed the odds, and added hot tables and a lock wait of zero for a whole

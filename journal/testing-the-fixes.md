@@ -126,9 +126,42 @@ Each had a tester for about half an hour, and each tester found harm that the fi
 
 The mends of those finds were read, but only two of them were attacked in turn.
 
+## A fourth hour of fresh testers, and the fixes beside it
+
+Three testers had 92187778. [The check of the record](outside-excuses.md#an-independent-check) found no new bug in 29 runs.
+The test of the core found [a lost payment after a force](bugs/log-disk-hides-that-a-force-took-writes.md), [a lost router that kept a cut-off primary](bugs/lost-router-keeps-a-cut-off-primary.md), [an archiver that hung](bugs/archiver-hangs-at-a-trimmed-position.md), and [the cause of the fuzzer's failed seeds](sql-fuzzer.md#at-92187778).
+The test of the tools found [a void that takes other payments](bugs/void-makes-a-later-cascade-take-other-rows.md), [a restore that hung](bugs/backup-that-ends-in-a-schema-change-hangs-a-restore.md), and [one that preferred a wrong replay](bugs/other-option-keeps-deleted-rows-in-an-index.md) to a confirmed backup. Earlier fixes had caused the last two, and the failed seeds.
+
+The next fixes went to six independent tests, which compared them with 92187778. Each found harm that a fix had done, though every such fix had passed its own script.
+
+| Fixes | The harm | What came of it |
+|---|---|---|
+| Routers, voids and backups | A void took 6 of 6 unrelated payments | [Undone](bugs/void-makes-a-later-cascade-take-other-rows.md) |
+| | One idle session drew ten of ten new readers to its replica | [Undone](bugs/reader-port-loses-every-kill.md) |
+| | A damaged segment failed the restore of a sound backup | [Mended](bugs/damaged-log-before-a-backup-fails-its-restore.md) |
+| MariaDB's answers | After a refused snapshot, payments got OK and never committed | [Undone](bugs/parallel-dump-of-a-replica-does-not-add-up.md) |
+| | A dump with history could not be loaded | [Mended](bugs/dump-with-history-cannot-be-loaded.md) |
+| | A `CALL` with a sequence's value as an argument reads `unclear` | Open. [The fix](bugs/declined-call-in-its-own-transaction-reads-committed.md) stays, since it ends a wrong `committed` |
+| PostgreSQL's answers | A view that was over 2^31 transactions old got 40001 for good | [Mended](bugs/postgres-old-view-is-refused-for-good.md) |
+| | Under a sandbox, servers did not start, or lost files that had been replaced | [Undone](bugs/postgres-superuser-shares-the-members-account.md) |
+| | Some right reads get 40001, [behind an exchange of partitions](bugs/postgres-copy-misses-a-swapped-partition.md) or [beside a default one](bugs/postgres-snapshot-is-wrong-after-a-migration.md). A block that [has used `dblink`](bugs/postgres-foreign-payment-commits-after-unclear.md) hears `pending` for its own ID | Kept as costs |
+| Moving in, and commands | A followed `ALTER TABLE` filled a column with other values, and a binlog replica differed | [Undone](bugs/follow-stops-at-a-change-in-a-zone.md) |
+| | A sound archive failed `backup verify` | [Mended](bugs/restore-of-a-following-cluster-never-takes-writes.md) |
+| | The way back refuses a parallel replica that has every commit | Open. [The fix](bugs/way-back-passes-a-retried-replication.md) stays, since it ends a loss |
+| Outages | Backups and rebuilds failed near the disk's reserve | [Mended](bugs/postgres-backup-fails-above-the-reserve.md) |
+| | Beside 25 wrong passwords a second, 49 of 100 right logins failed | [The delay was undone](bugs/postgres-wrong-passwords-go-unnoticed.md), and the count stays |
+| One member's wrong copy | A crash in recovery made members give up sound rows, once all three | [Mended](bugs/crash-in-recovery-makes-a-page-old.md) |
+| | Sound backups failed `backup verify` and `restore` | [Undone](bugs/backup-verify-misses-database-options.md) |
+| | Without native I/O, a failed recovery with a cache of 8 MiB hung in 13 of 33 runs of a stock server, against 1 of 33 with it | Open |
+
+Two fixes that stay were also incomplete. One session in about 235 [still heard two roles](bugs/recovering-session-outlives-its-role.md), which was mended.
+And [a text that pgJDBC cuts](bugs/postgres-call-that-the-driver-cuts-reads-committed.md) still reads `committed` once its first statement is parsed anew, which is open.
+
+Two more changes were undone. [Finishing a `DROP TABLE` with partitions](bugs/void-drop-has-dropped-a-table.md) failed its own test in 3 of 7 runs. And [a change of the SQL fuzzer](fault-test-changes.md) was weaker than the promise.
+
 ## What was taken back
 
-Five fixes were undone, each because it had traded a refusal, a rebuild or a needless `unclear` for a loss or a wrong answer:
+Before that hour, five fixes were undone, each because it had traded a refusal, a rebuild or a needless `unclear` for a loss or a wrong answer:
 [a write's count as the end of an attempt](bugs/postgres-declined-payment-reads-unclear.md), [preparing a batch anew](bugs/batch-fails-for-ever-after-a-change.md), [blanking torn builds](bugs/postgres-power-cut-amid-an-index-build-costs-the-rows.md), [keeping the rows after `CREATE FULLTEXT INDEX`](bugs/crash-in-a-plain-change-costs-the-rows.md), and a log-only member's vote beside an absent store.
 
 The merge 981176be chose a rebuild's donors more carefully, refused writes beside the log, and had `verify` compare eight settings. It was reverted, since its refusal of `LOCK TABLES` in `mysql` broke a fault test in `holdups`.
