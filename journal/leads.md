@@ -105,3 +105,4 @@ These came of the tests of 92187778 and of the fixes after it. Each suspects a l
 | A MariaDB member serves an old page after a power cut has taken its note back too, or under `O_DIRECT_NO_FSYNC` | [A note](bugs/old-page-allows-an-overdraft.md) is written only after a sync of its page, and is not synced itself |
 | Versions overlap on a unique key other than the primary one | [The check](bugs/history-has-two-rows-with-one-key.md) knows only the primary key |
 | A session on a recovering member still hears a later role | [The race](bugs/recovering-session-outlives-its-role.md) was mended by reading, and no script shows it |
+| A MariaDB member aborts at each start after a power cut, with encrypted and `FULLTEXT` tables | One got signal 6 nine times, and then came back by itself. Its log was lost, and about 60 more faults did not repeat it. [The search at a start](bugs/second-fulltext-index-after-a-crash-empties-the-first.md) is not ruled out |
