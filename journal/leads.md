@@ -21,18 +21,18 @@ A named script is in tests/fixed-bugs or tests/known-bugs, and was played once. 
 | `tail` omits a `LIKE temporary`'s columns, and what a failed `DROP` took | By hand, on MariaDB | Still so: only the statement, and `"error": 1051`. No script |
 | Other drivers across faults | pgJDBC, Connector/J 2.7 and four Node drivers | Held |
 | Voids and forces | `tail --follow` through a force. No void | **Shown:** `tail-skips-commits-after-a-force.py` |
-| Connector/J 3, Debezium, mixed releases | Not tried | |
+| Connector/J 3, Debezium, mixed releases | At 92187778: a binlog replica, `tail` and both ports of the router through the 144 faults of "All at once" below, and 31 cases of PHP's PDO and mysqli against a stock server. Not Connector/J 3 or Debezium, for lack of a Maven repository | Held. The row store differed only in turning autocommit back on for a persistent connection's next user |
 | A rebuild takes a standby's rows | `rebuild-takes-a-standbys-wrong-row.py` | Known |
 | `member replace` of a log-only member | `interrupted-replace-forgets-the-log-only-member.py` | Known |
 | Four full and three log-only members get stuck | `log-only-member-that-returns-first-blocks-all-votes.py` | Known |
 | A store dies early in a dispute | `store-that-dies-in-a-dispute-stops-writes-for-good.py` | Known |
-| Power cuts that lose writes, wrong clocks | Not tried | |
+| Power cuts that lose writes, wrong clocks | At 92187778, on all engines: ext4 disks shut down without a flush, and clocks that jump by -10 minutes to 40 days, beside payments, reads and lookups | Held |
 | A MariaDB member called its rows damaged | 42 faults beside 637 rounds of `CREATE` and `DROP` or `TRUNCATE`. No lost writes or disk faults | Not seen |
 | The exact limits of size | Row store: 100,000 and 100,001 rows; 63, 64 and 65 MiB | Exact. But 1197 undoes only its statement, and `COMMIT` then commits the rest. That fits row-store.md, and not the promise that it leaves nothing |
 | A full `/dev/shm` | PostgreSQL, with a crash of the primary | 0 of 614 payments lost. The crashed member waited for room |
 | No free inodes | PostgreSQL and the row store, on all disks at once | 0 of 435 lost, and all came back with room and `synod up`. Meanwhile there is no primary, and log nodes exit, against guarantee 22. No script |
 | A slot on a deposed primary | `postgres-slot-outlives-its-term.py`, `postgres-returning-slot-skips-rows.py` | Gone |
-| Separate disks for log and store | Not tried | |
+| Separate disks for log and store | At 92187778, on all engines: each disk cut, frozen, filled, emptied, rolled back or swapped by itself, also amid changes of members | Held. **New:** `log-disk-hides-that-a-force-took-writes.py` |
 | A write that fails to be prepared keeps its ID | `unprepared-write-keeps-its-id.py`; 1111, 1193, 1367 and 1582 by hand on the row store | Gone |
 | A procedure spends the ID that it returns | `procedure-spends-the-id-that-it-returns.py` | Gone: `unclear` |
 | A `CALL`'s count shows an unchosen row | `call-counts-an-unchosen-row.py` | Known |
@@ -65,28 +65,44 @@ A named script is in tests/fixed-bugs or tests/known-bugs, and was played once. 
 | Events in a rolling upgrade | Made under each release's primary | The same on all members |
 | Buckets | Three fault runs, with errors and lost answers | Held |
 | Full disks | A place of 6 MB | `create` keeps retrying. `prune` and the restore were right |
-| Voids and forces with an archive | Five voids, a force on each engine | Held |
+| Voids and forces with an archive | Five voids, a force on each engine. At 92187778, seven more forces, and seven voids beside keys | Forces held. **New:** `void-makes-a-later-cascade-take-other-rows.py` |
 | Upgrades of PostgreSQL | 16 faults, with rollbacks | Held |
-| All at once; older folders | Not tried | |
+| All at once; older folders | At 92187778: 144 faults on three engines, most of which moved one or all members to or from 97bbc832, stopped or killed. Archives of both releases. No folder from before 97bbc832 | 0 of 33,755 payments lost. **New:** `backup-that-ends-in-a-schema-change-hangs-a-restore.py` |
 | Adopting anew; following again after a restart; two folders; `'*'` | Their four scripts | Fixed |
 | `.cache` | A cut-over | Still refuses. No loss |
 | Logical slots | A cut-over | Still left behind without a word |
-| No keepalive | Not tried | |
+| No keepalive | Not tried: it names a hang, and no loss or wrong answer | |
 | `add` or `replace` without a number | Killed and run again | `interrupted-add-adds-two-members.py` |
 | `remove --config synod.toml` | Run | Refused only after 60 s |
 | A mistake in the options file | Reload and switchover | Still healthy, and then that member is down |
 | Voids on the row store | Five shapes | `void-of-a-part-stops-at-every-later-part.py`. No wrong row |
 | Abandoning a force | Not run | A known issue |
-| `cert renew`, the "trimmed" message, contradicting logs, dashboard, alerts | Not tried | |
+| `cert renew`, dashboard, alerts | Not tried | |
+| The "trimmed" message | At 92187778, with a member down | **New:** `tail-hangs-at-a-trimmed-position.py`, `archiver-hangs-at-a-trimmed-position.py` |
+| Contradicting logs | At 92187778, by hand on the row store: two logs of three put back and vouched for, a payment, and then the third returns | The two lose their votes, and writes stop. A force would keep only the third's side, and refuses for the others' rows. No log was marked `contradicted` |
 | Void of an early part | First, middle and the last two | `void-of-a-part-stops-at-every-later-part.py` |
 | Void of a `DROP` and the next `CREATE` | With a later payment, and a restore | Held: the payment is named and void |
 | Removing the last good copy on PostgreSQL | Removal beside two doubted copies | Refused. No loss |
-| Trimming on doubted rows | Its script | Fixed. Stopped or overruled rows were not tried |
+| Trimming on doubted rows | Its script | Fixed. By hand at 92187778, a store that had stopped at a record kept the log whole too. Overruled rows were not tried |
 | A kill or a trigger beside reordering | 1,093 `KILL QUERY`s, and a trigger that reads `ROW_COUNT()`, beside 18,798 payments | Answers and rows agreed. A kill that is merely missed would not show |
 | A rebuild from a wrong standby on PostgreSQL | Not run | A known issue |
-| A silent member's clock | Not tried | |
+| A silent member's clock | At 92187778, by hand: a replica is 25 s ahead and crashes, and then the other is as far ahead | The dead one still counts, so commits are 25 s ahead, and status blames the primary's right clock. It takes two wrong clocks within an hour. No script |
 | `archive_command`; `pg_dumpall` | Not run | Known issues |
-| First extensions, direct I/O, failover slots, decoding on a replica | Not tried | |
+| First extensions, direct I/O, failover slots, decoding on a replica | Not tried: the last three need PostgreSQL 16 or 17. On 15, at 92187778, a subscription in the cluster met 38 faults, and a slot's reader 4 | Both held |
 | Torn maps, lost writes, old files, slots, `pg_multixact`, a quiet log | Their six scripts | Fixed |
 | `ON COMMIT DROP`; `pg_commit_ts` | Not run | Known issues |
 | Orphans after OIDs wrap; a large `NOTIFY` | Not tried | |
+
+## Not tried yet
+
+These came of the tests of 92187778 and of the fixes after it. Each suspects a loss or a wrong answer, and none has been shown on the real system.
+
+| Lead | Why it is suspected |
+|---|---|
+| After a void, `ON DELETE SET NULL` and `ON UPDATE CASCADE` rewrite rows that nobody voided | The log has no rows of those either, as of [a cascading deletion](bugs/void-makes-a-later-cascade-take-other-rows.md) |
+| A restore prefers a wrong replay to a confirmed backup, after a change of `sql_mode`, or in an archive from before such changes [were refused](bugs/other-option-keeps-deleted-rows-in-an-index.md) | It was shown for `div_precision_increment`. The fix keeps that from changing, and `hold_against_the_log` still lets the log win |
+| A payment commits on another server after its lookup, through `dblink_send_query` or behind a cancel | A lookup [waits only until the request ends](bugs/postgres-foreign-payment-commits-after-unclear.md) |
+| A MariaDB member serves an old page after a power cut has taken its note back too, or under `O_DIRECT_NO_FSYNC` | [A note](bugs/old-page-allows-an-overdraft.md) is written only after a sync of its page, and is not synced itself |
+| Versions overlap on a unique key other than the primary one | [The check](bugs/history-has-two-rows-with-one-key.md) knows only the primary key |
+| A session on a recovering member still hears a later role | [The race](bugs/recovering-session-outlives-its-role.md) was mended by reading, and no script shows it |
+| A MariaDB member aborts at each start after a power cut, with encrypted and `FULLTEXT` tables | One got signal 6 nine times, and then came back by itself. Its log was lost, and about 60 more faults did not repeat it. [The search at a start](bugs/second-fulltext-index-after-a-crash-empties-the-first.md) is not ruled out |
