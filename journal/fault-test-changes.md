@@ -2762,16 +2762,24 @@ Each check was made by somebody who had not written the change.
   `known.py` newly takes a session that outlives `recovering`, and on MariaDB a declined function's `unclear`. *Check: stricter, but for those two labels, which still break their promises.* An independent check found, by reading, that the three changes for false alarms hide nothing, and by a run, that one excuse hid a broken D37.
   It [narrowed that and others](outside-excuses.md#an-independent-check).
 - **That check's own changes** are stricter, with four exceptions. 1969 is right for a read under `SET STATEMENT max_statement_time`, which had raised a false alarm. A change that a crash could split counts for 2 s before the crash, and no longer for 2 s before the boot.
-  Logins and reads that set the tables up, or fetch the final rows, wait up to a minute. `known.py` takes two more listed issues. *Check: pending.*
+  Logins and reads that set the tables up, or fetch the final rows, wait up to a minute. `known.py` takes two more listed issues. *Check, by reading: two hide nothing, one leaves an older gap, and one is weaker.*
+  1969 is taken only for the read that asks for it, though also before its 5 s. A labelled finding still breaks its promise and the run. The preparation's label has gone with its fix, and a write whose preparation failed must still be absent.
+  The crash's 2 s also count before a SIGTERM, which must finish the change. So D37 could break unseen at an orderly stop, as before, and so it could beside another client's change that a crash could split.
+  The minute hides no wrong row. But a PostgreSQL member that status calls well may now keep the last login or read waiting that long, in place of 2 s and 5 s, and D35 does not see it.
 - **The SQL fuzzer** asks for its ID again after a `ROLLBACK TO` that fails first in a request of several statements, as it does after a write that could not run. [The server cannot know what followed](bugs/missing-savepoint-makes-an-id-unclear.md), so the ID read `unclear`, which ended about 4 seeds in 10 early. A replaced ID must still read `aborted`. *Check: weaker than the promise.* The manual names no `ROLLBACK TO` among the statements that make an ID `unclear`, so the fuzzer was right, and now steers round a known issue that only `missing-savepoint-amid-a-request-makes-an-id-unclear.py` still shows. It also asks again if the `ROLLBACK TO` comes last, as in `SAVEPOINT a; ROLLBACK TO s`, which reads `unclear` too though nothing follows. It accepts no new status, and a lone `ROLLBACK TO` is judged as before. Undo it with the fix. It is undone.
 - **`a_sole_member_comes_back_unaided_from_half_a_change`**, which is expected to fail, drops a table with a space in its name, since [partitions no longer stop it](bugs/void-drop-has-dropped-a-table.md). Its former scene is a test that must pass.
   The unit test of `half_drop` now demands that a table with partitions is noted. *Check: as strict.* The expected failure keeps its kill and its message, and the former scene must now also let both tables be made again. Both are undone, with their fix.
 - **`a_session_that_was_opened_during_recovery_ends_with_the_role_that_follows`** demanded that a session which had heard `recovering` goes on as a replica's, which the manual denies. It now demands that this one is closed, and the old outcome of one that has sent nothing.
   `a_member_names_no_role_before_the_server_is_ready` asks for the role in new sessions, and reads in the first that hears `replica`. *Check: the first is stricter, and the old one was wrong,* though its wait for the closing has no limit of its own. *The second has the same assertion, and is a little narrower:* it asks in no session that is older than the role, and was not run without the wait that it guards.
 - **One case of `no_later_transaction_commits_under_the_id_of_a_calls_failed_one`** demanded `committed` for a procedure that reads with autocommit off, begins anew and writes. That write may be the note of a refusal, and the manual gives `committed` only for the first transaction that used a table. It now demands `unclear`. *Check: as strict, and the old one was wrong.* It still demands one status and the exact rows, and the transaction that held the ID wrote nothing.
-- **`void-drop-has-dropped-a-table.py`** has one more table, which only its case `odd` drops, and **`way-back-passes-a-retried-replication.py`** has three more cases. *Check: the first is as strict, and fails without its fix. The second is stricter.*
+- **`void-drop-has-dropped-a-table.py`** has one more table, which only its case `odd` drops, and **`way-back-passes-a-retried-replication.py`** has three more cases. *Check: the first is as strict, and fails without its fix. The second is stricter.* The first is undone, with its fix.
 - **`a_single_file_that_is_put_back_after_a_crash_is_outvoted`** demanded a limit that is gone: the member is now rebuilt before it can be outvoted. `..._is_never_served` has the same scene without the comparison, and demands the right balance from the first session that can read the table. *Check: stricter.* It judges that session's second answer, which an old page would spoil too.
 - **`old-page-allows-an-overdraft.py`** has four more cases, also judges the member's first answer, and demands that the member has noticed. *Check: stricter.* As before, it takes an error in place of the last balance and payment.
 - **`installed-plugins-option-stops-a-start.py`** demanded a start with the plain name. It now demands a refusal that names `loose_` and costs no rows, then follows that advice through both steps, and also demands that the setting holds. *Check: weaker.* The start that it demanded still fails, and only the message is new. It also waits 60 s in place of 30. What it demands with `loose_` is stricter.
 - **`other-option-keeps-deleted-rows-in-an-index.py`** and **`restore-replays-under-the-backups-old-options.py`** could no longer restart a member with the new setting. If that is refused they now put the old one back, and go on to the same verdict. The first also fails on an error or a rebuild. The second's control has the setting from the founding. *Check: the first is stricter, and the second as strict for a change that is made on this build.* All their cases fail without the fix. With it, no test replays under other options, as a cluster still would that changed them on an earlier build.
 - **`backup-has-a-view-that-was-never-summed.py`** has a case in which the view is sound, beside one with every escape, and the backup must pass. *Check: stricter.* The damaged case has the same verdict, and fails without the fix.
+- **`postgres-wrong-passwords-keep-others-out.py`** also demands that wrong passwords are counted, and is now played only on request, since busy cores can fail it. *Check: its verdict is stricter, and it fails with the delay. CI is weaker:* it no longer plays this.
+- **`history-has-two-rows-with-one-key.py`** has a second row, and reads only the first one's key. **`snapshot-is-empty-through-a-new-view.py`** reads an unchanged table before the sum. **`postgres-login-meets-older-rights.py`** demands TLS, which it had preferred. *Check: as strict, and the second stricter.* Each fails without its fix.
+- **These scripts have more cases,** and their former case as it was: `damaged-file-map-is-never-noticed.py`, `interrupted-force-takes-writes-that-abandoning-loses.py`, `postgres-ignores-the-operators-login-rules.py`, `postgres-restarted-replica-is-not-scrubbed.py`,
+  `postgres-snapshot-is-wrong-after-a-migration.py`, `postgres-strangers-take-all-connections.py`, `procedure-commits-behind-its-own-handled-abort.py` and `reprepared-insert-loses-its-rows.py`. *Check, by reading: stricter.*
+- **The unit tests of PostgreSQL's slots and scrub, and the router's mock protocol,** follow new signatures. *Check: as strict.* No assertion has changed.
