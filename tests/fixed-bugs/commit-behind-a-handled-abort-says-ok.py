@@ -14,9 +14,9 @@ More cases: autocommit, begin, change, prepared, block, inside, key, key-inside
 """
 
 import sys
-import threading
 
-from lib import ACCOUNTS, CONTROL, Cluster, failed, must, run, verdict, wait_for
+from heldnote import pay_while_the_note_waits
+from lib import ACCOUNTS, Cluster, failed, verdict
 
 CASE = "-".join(sys.argv[1:]).split("-")
 NOTE = "UPDATE note SET seen = seen + 1" + " WHERE id = 1" * ("key" in CASE)
@@ -47,14 +47,5 @@ cluster.sql(
     f"CREATE PROCEDURE take_note() BEGIN {SHRUGS}; END",
     f"CREATE PROCEDURE pay() BEGIN SET autocommit = 0; {'; '.join(payment)}; SET autocommit = 1; END",
 )
-session, answers = cluster.connect(), []
-with cluster.connect() as holder:
-    must(holder, "BEGIN", NOTE)
-    client = threading.Thread(target=lambda: answers.extend(run(session, it) or "OK" for it in requests))
-    client.start()
-    waiting = "SELECT 1 FROM information_schema.processlist WHERE info LIKE 'UPDATE note%'"
-    wait_for("the note", lambda: cluster.sql(waiting))
-    cluster.sql("DO 0" if CONTROL else "ALTER TABLE account ADD remark TEXT")
-client.join()
-[(balance,)] = cluster.sql("SELECT balance FROM account WHERE id = 1")
+answers, balance = pay_while_the_note_waits(cluster, NOTE, requests)
 verdict(balance != 70 and not any(map(failed, answers)), f"the answers were {answers}; the balance is {balance}, of 70")

@@ -8,15 +8,10 @@ Expected: some side takes writes in the end, with all payments. With `control` t
 
 import moving
 from lib import CONTROL, PORT, WORK, need, one_line, read, succeed, verdict, wait
-from moving import OldPostgres, as_app, last_words
+from moving import as_app, followed_postgres, last_words
 from postgres import Postgres
 
-old = OldPostgres()
-old.sql("CREATE TABLE payment (id int)", user="app")
-first, result = old.lay_out(members=1)
-succeed(result)
-old.start_members(first)
-need(old.has_caught_up(1), "the member does not follow")
+old, first = followed_postgres()
 if CONTROL:
     first.power_off(1)
 moving.Postgres = lambda name: Postgres(name, PORT + 100)

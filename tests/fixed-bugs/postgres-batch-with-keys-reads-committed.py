@@ -8,12 +8,9 @@ Happens: `committed`, with 5 of them.
 The control does not ask for the keys.
 """
 
-from lib import *
-from pgcommits import start, status_of, successor_of, waits_for_a_lock
+from pgcommits import judge_a_crash_in_a_batch
 
-write(
-    f"{WORK}/Pay.java",
-    """import java.sql.*;
+PAY = """import java.sql.*;
 class Pay { public static void main(String[] words) throws Exception {
     Connection session = DriverManager.getConnection(words[0], "u", "p");
     ResultSet id = session.createStatement().executeQuery("SELECT synod_txn_id()");
@@ -23,27 +20,5 @@ class Pay { public static void main(String[] words) throws Exception {
     PreparedStatement pay = session.prepareStatement("INSERT INTO payment VALUES (?)", keys);
     for (int key = 1; key <= 10; key++) { pay.setInt(1, key); pay.addBatch(); }
     pay.executeBatch();
-} }""",
-)
-cluster = start()
-cluster.sql("CREATE TABLE payment (key int PRIMARY KEY, memo text)")
-old, holder = cluster.primary(), cluster.connect()
-holder.execute("BEGIN; INSERT INTO payment VALUES (6)")
-spawn(
-    "java.out",
-    "java",
-    "-cp",
-    "/usr/share/java/postgresql.jar",
-    "Pay.java",
-    f"jdbc:postgresql://127.0.0.1:{PORT}/d",
-    CONTROL,
-)
-wait_for("the batch to wait", lambda: waits_for_a_lock(cluster))
-cluster.crash(old)
-new = successor_of(cluster, old)
-status = status_of(cluster, re.search(r"ID (\S+)", read(f"{WORK}/java.out"))[1], new)
-[(count,)] = cluster.sql("SELECT count(*) FROM payment", member=new)
-verdict(
-    dict(committed=10, aborted=0).get(status, count) != count,
-    f"the ID reads {status}, and {count} of 10 payments exist",
-)
+} }"""
+judge_a_crash_in_a_batch(PAY, "key int PRIMARY KEY, memo text", held=6, payments=10)

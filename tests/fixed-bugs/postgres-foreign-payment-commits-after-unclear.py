@@ -11,8 +11,8 @@ More cases: dblink
 
 import sys
 
-from lib import CONTROL, verdict, wait, wait_for
-from pgcommits import Background, one, start, waits_for_a_lock
+from lib import CONTROL
+from pgcommits import Background, judge_the_lookup_of_a_held_payment, one, start
 
 cluster = start(members=1)
 root = cluster.superuser()
@@ -34,12 +34,4 @@ holder, session = cluster.connect(), cluster.connect(**root)
 holder.execute("SELECT pg_advisory_lock(1)")
 txn = one(session, "SELECT synod_txn_id()")
 payment = Background(lambda: [session.execute(sql) for sql in steps])
-wait_for("the payment to wait", lambda: waits_for_a_lock(cluster))
-[(said,)] = cluster.sql(f"SELECT synod_txn_status('{txn}')", **root)
-before = cluster.sql("TABLE payment", **root)
-holder.close()
-after = wait(lambda: cluster.sql("TABLE payment", **root), 5) or []
-verdict(
-    said != "pending" and before != after,
-    f"the lookup said {said} with {len(before)} payments, and now there are {len(after)}",
-)
+judge_the_lookup_of_a_held_payment(cluster, txn, holder, root)

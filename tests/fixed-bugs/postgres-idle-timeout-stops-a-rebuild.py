@@ -11,14 +11,13 @@ The bug: the server ends the session that keeps the stream's WAL, and every stre
 With `control` the setting is left out.
 """
 
-import os
 import re
 import shutil
 import threading
 import time
 
-from lib import CONTROL, command, preloading, succeed, verdict, wait
-from pgkit import Pg
+from lib import CONTROL, preloading, verdict, wait
+from pgkit import PgOnSmallDisks
 
 # It stands for a larger database: pg_basebackup passes on about 30 MB a second.
 SLOW_COPY = r"""
@@ -37,25 +36,13 @@ ssize_t recv(int fd, void *to, size_t size, int flags) {
 CONF = "max_wal_size = 32MB\nmin_wal_size = 32MB\n" + ("" if CONTROL else "idle_session_timeout = 3s")
 
 
-class Small(Pg):
-    def up(self, **options):
-        for member in self.members:
-            store = f"{self.dir}/m{member}/store"
-            os.rename(store, store + ".first")
-            os.mkdir(store)
-            succeed(command("mount", "-t", "tmpfs", "-o", "size=900M", "tmpfs", store))
-            succeed(command("cp", "-a", store + ".first/.", store))
-            shutil.rmtree(store + ".first")
-        return super().up(**options)
-
-
 def write_on():
     while True:
         cluster.ask("INSERT INTO busy VALUES (repeat('x', 2000000))", "TRUNCATE busy")
         time.sleep(0.4)
 
 
-cluster = Small().create(conf=CONF, env=preloading(SLOW_COPY))
+cluster = PgOnSmallDisks("900M").create(conf=CONF, env=preloading(SLOW_COPY))
 cluster.roles()
 for table in ("large", "busy"):
     cluster.sql(f"CREATE TABLE {table} (body text)", f"ALTER TABLE {table} ALTER body SET STORAGE EXTERNAL")

@@ -13,28 +13,15 @@ With `control` there are no switchovers.
 """
 
 import os
-import shutil
 import time
 
-from lib import CONTROL, command, one_line, succeed, verdict, wait
-from pgkit import Pg
+from lib import CONTROL, one_line, verdict, wait
+from pgkit import PgOnSmallDisks
 
 SLOT = "SELECT pg_create_logical_replication_slot('consumer', 'pgoutput')"
 
 
-class Small(Pg):
-    def up(self, **options):
-        for member in self.members:
-            store = f"{self.dir}/m{member}/store"
-            os.rename(store, store + ".first")
-            os.mkdir(store)
-            succeed(command("mount", "-t", "tmpfs", "-o", "size=400M", "tmpfs", store))
-            succeed(command("cp", "-a", store + ".first/.", store))
-            shutil.rmtree(store + ".first")
-        return super().up(**options)
-
-
-cluster = Small().create(conf="wal_level = logical\nmax_wal_size = 48MB\nmin_wal_size = 32MB")
+cluster = PgOnSmallDisks("400M").create(conf="wal_level = logical\nmax_wal_size = 48MB\nmin_wal_size = 32MB")
 _, replicas = cluster.roles()
 cluster.sql(
     "CREATE TABLE filler (body text)", "ALTER TABLE filler ALTER body SET STORAGE EXTERNAL", "CREATE TABLE probe ()"

@@ -7,9 +7,8 @@ In the control the view is 2 billion transactions old, and not 3 billion.
 """
 
 import os
-import shutil
 
-from lib import CONTROL, PORT, SYNOD, need, spawn, succeed, verdict, wait_for, write
+from lib import CONTROL, PORT, need, succeed, verdict
 from pgkit import Pg, StockPg, as_options
 
 READ = "SELECT * FROM total"
@@ -36,14 +35,7 @@ password = {**os.environ, "PGPASSWORD": "unused"}
 layout = ("--port", PORT, "--engine", "postgres", "--database", "d", "--lease", "3s", *as_options(cluster.settings()))
 source = f"postgresql://postgres@127.0.0.1:{origin.port}/postgres"
 succeed(cluster.command("up", "--no-start", *layout, *cluster.LOGIN, "--adopt", source, env=password))
-spawn("up.out", SYNOD, "up", "--dir", cluster.dir)
-wait_for("the members to follow", lambda: origin.sql("SELECT count(*) FROM pg_stat_replication") == [(3,)])
-origin.sql("CHECKPOINT")
-write(origin.dir + "/standby.signal", "")
-shutil.chown(origin.dir + "/standby.signal", "postgres")
-origin.stop()
-origin.start()
-succeed(cluster.command("cut-over", "--server", f"127.0.0.1:{origin.port}", "--user", "postgres", env=password))
+origin.hand_over(cluster)
 primary, [replica, _] = cluster.roles()
 found = [cluster.ask(SNAPSHOT, READ, member=primary), *(cluster.strong(READ, replica) for _ in range(2))]
 verdict(any("has been changed" in it for it in found), f"on the primary, and twice on a replica: {found}")

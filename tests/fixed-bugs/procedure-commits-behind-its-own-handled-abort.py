@@ -11,9 +11,9 @@ More cases: begin, more
 """
 
 import sys
-import threading
 
-from lib import ACCOUNTS, CONTROL, Cluster, failed, must, run, verdict, wait_for
+from heldnote import pay_while_the_note_waits
+from lib import ACCOUNTS, Cluster, failed, verdict
 
 NOTE = "UPDATE note SET seen = seen + 1"
 opening, end = "SET autocommit = 0", "SET autocommit = 1"
@@ -33,14 +33,5 @@ cluster.sql(
         {end};
     END""",
 )
-session, answers = cluster.connect(), []
-with cluster.connect() as holder:
-    must(holder, "BEGIN", NOTE)
-    client = threading.Thread(target=lambda: answers.append(run(session, "CALL pay()") or "OK"))
-    client.start()
-    waiting = "SELECT 1 FROM information_schema.processlist WHERE info LIKE 'UPDATE note%'"
-    wait_for("the note", lambda: cluster.sql(waiting))
-    cluster.sql("DO 0" if CONTROL else "ALTER TABLE account ADD remark TEXT")
-client.join()
-[(balance,)] = cluster.sql("SELECT balance FROM account WHERE id = 1")
+answers, balance = pay_while_the_note_waits(cluster, NOTE, ["CALL pay()"])
 verdict(balance != 70 and not failed(answers[0]), f"the answer was {answers[0]}; the balance is {balance}, of 70")

@@ -9,18 +9,11 @@ In the control only the first is wrong.
 It takes minutes.
 """
 
-from lib import CONTROL, need, verdict, wait, with_probe
+from lib import CONTROL, need, verdict, wait
+from wrongrows import with_a_wrong_replica
 
 BALANCE = "SELECT balance FROM z"
-cluster = with_probe(store__compare_interval="20s")
-for table in "az":
-    cluster.sql(f"CREATE TABLE {table} (id INT PRIMARY KEY, balance INT)", f"INSERT {table} VALUES (1, 100)")
-cluster.sql("CREATE TABLE m (id INT PRIMARY KEY, body VARCHAR(1000))")
-for it in range(0, 400000, 20000):
-    cluster.sql(f"INSERT m SELECT seq, REPEAT(MD5(seq), 15) FROM seq_{it + 1}_to_{it + 20000}")
-first, second = cluster.replicas()
-cluster.rest()
-cluster.plant(first, "UPDATE a SET balance = 1")
+cluster, first, second = with_a_wrong_replica()
 if not CONTROL:
     cluster.plant(second, "UPDATE z SET balance = 2")
 need(wait(lambda: cluster.kept(first), 150), "nobody is outvoted")

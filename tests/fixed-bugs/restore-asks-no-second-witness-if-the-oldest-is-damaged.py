@@ -8,16 +8,13 @@ With `control` nothing rots.
 """
 
 from lib import *
-from lostwrite import PAID, balances, pay
+from lostwrite import PAID, back_up_and_prune, balances, pay, rot
 
 place = f"{WORK}/place"
 cluster = Cluster().create("--lease", "3s")
 cluster.follow(place)
 cluster.sql(ACCOUNTS, "CREATE TABLE day (id INT PRIMARY KEY)")
-cluster.backup(place)
-oldest = max(filter(os.path.isfile, glob.glob(f"{place}/backups/**", recursive=True)), key=os.path.getsize)
-cluster.wait_for_the_archive()
-succeed(synod("backup", "prune", "--from", place, "--keep", 7))
+oldest = back_up_and_prune(cluster, place)
 cluster.sql("INSERT INTO day VALUES (1)")
 cluster.backup(place)
 pay(cluster, is_lost=True)
@@ -26,8 +23,7 @@ cluster.backup(place)
 cluster.wait_for_the_archive()
 cluster.remove()
 if not CONTROL:
-    with open(oldest, "r+b") as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 1000)[0] ^ 1]), 1000)
+    rot(oldest)
 
 restored = Cluster("r", PORT + 50)
 status, said = restored.restore(place, "--lease", "3s")

@@ -12,14 +12,9 @@ import threading
 
 import psycopg
 from lib import CONTROL, need, succeed, verdict
-from moving import OldPostgres, Relay
+from moving import Relay, followed_postgres
 
-old = OldPostgres()
-old.sql("CREATE TABLE payment (id int)", user="app")
-cluster, result = old.lay_out(members=1)
-succeed(result)
-old.start_members(cluster)
-need(old.has_caught_up(1), "the member does not follow")
+old, _ = followed_postgres()
 begun, promoted, acknowledged = (threading.Event() for _ in range(3))
 Relay().see = lambda request: begun.set() or promoted.wait()
 

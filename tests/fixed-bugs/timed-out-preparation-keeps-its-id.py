@@ -4,7 +4,8 @@ Expected: `aborted`, and a new ID for the next payment (transaction-ids.md, "One
 Happens: after 3024 and a `ROLLBACK` the same ID is given again. In the control the preparation fails for an unknown column.
 """
 
-from lib import ACCOUNTS, CONTROL, PORT, Cluster, need, verdict
+from failedwrite import judge_the_id_of_a_failed_write
+from lib import ACCOUNTS, CONTROL, PORT, Cluster, need
 from wire import Wire, error_of
 
 cluster = Cluster().create("--lease", "3s", members=1, engine="rowstore")
@@ -23,10 +24,4 @@ for n in range(300):  # until the deadline strikes a preparation
 need(isinstance(answer, list), "no preparation has failed")
 client.query("ROLLBACK")
 need(not error_of(client.query("SET max_execution_time = 0")), "the deadline stays")
-second = client.value("SELECT synod_txn_id()")
-need(not error_of(client.query("UPDATE account SET balance = 5 WHERE id = 2")), "the next payment has failed")
-[(status,)] = cluster.sql(f"SELECT synod_txn_status('{first}')")
-verdict(
-    status == "committed",
-    f"the write with the ID {first} got {error_of(answer)} and reads {status}; the next payment had {second}",
-)
+judge_the_id_of_a_failed_write(cluster, client, first, answer)

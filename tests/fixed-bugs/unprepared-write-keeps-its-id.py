@@ -10,7 +10,8 @@ More cases: rowstore, immediate
 
 import sys
 
-from lib import ACCOUNTS, CONTROL, PORT, Cluster, need, verdict
+from failedwrite import judge_the_id_of_a_failed_write
+from lib import ACCOUNTS, CONTROL, PORT, Cluster, need
 from wire import Wire, error_of
 
 cluster = Cluster().create("--lease", "3s", members=1, engine="rowstore" if "rowstore" in sys.argv else "mariadb")
@@ -23,10 +24,4 @@ else:
     answer = client.execute(WRITE)
 need(error_of(answer), "the write has succeeded")
 client.query("ROLLBACK")
-second = client.value("SELECT synod_txn_id()")
-need(not error_of(client.query("UPDATE account SET balance = 5 WHERE id = 2")), "the next payment has failed")
-[(status,)] = cluster.sql(f"SELECT synod_txn_status('{first}')")
-verdict(
-    status == "committed",
-    f"the write with the ID {first} got {error_of(answer)} and reads {status}; the next payment had {second}",
-)
+judge_the_id_of_a_failed_write(cluster, client, first, answer)

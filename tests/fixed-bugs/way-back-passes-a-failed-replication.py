@@ -9,17 +9,9 @@ With `control` there is no such file, so that replication goes on.
 """
 
 from lib import *
-from moving import OldMariaDB
+from moving import pay_behind_a_stray_file
 
-old = OldMariaDB()
-old.sql("USE d", ACCOUNTS)
-cluster = old.adopt()
-succeed(old.cut_over())
-old.follow_the_cluster(cluster)
-if not CONTROL:
-    write(f"{old.dir}/d/fee.ibd", "left over")
-cluster.sql("CREATE TABLE fee (id INT PRIMARY KEY)", user="app")
-paid = cluster.commit("UPDATE account SET balance = 70 WHERE id = 1")
+old, cluster, paid = pay_behind_a_stray_file()
 
 
 def has_come_to_rest():

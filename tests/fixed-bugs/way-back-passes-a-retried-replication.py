@@ -15,18 +15,10 @@ import sys
 import time
 
 import pymysql
-from lib import ACCOUNTS, CONTROL, must, need, succeed, verdict, wait_for, write
-from moving import OldMariaDB
+from lib import CONTROL, must, need, verdict, wait_for
+from moving import pay_behind_a_stray_file
 
-old = OldMariaDB()
-old.sql("USE d", ACCOUNTS)
-cluster = old.adopt()
-succeed(old.cut_over())
-old.follow_the_cluster(cluster)
-if not CONTROL:
-    write(f"{old.dir}/d/fee.ibd", "left over")
-cluster.sql("CREATE TABLE fee (id INT PRIMARY KEY)", user="app")
-paid = cluster.commit("UPDATE account SET balance = 70 WHERE id = 1")
+old, cluster, paid = pay_behind_a_stray_file()
 
 
 def has_come_to_rest():

@@ -7,15 +7,10 @@ import threading
 
 import psycopg
 from lib import CONTROL, need, succeed, verdict, wait_for
-from moving import OldPostgres, Relay, as_app
+from moving import Relay, as_app, followed_postgres
 from pgcommits import Background
 
-old = OldPostgres()
-old.sql("CREATE TABLE payment (id int)", user="app")
-cluster, result = old.lay_out(members=1)
-succeed(result)
-old.start_members(cluster)
-need(old.has_caught_up(1), "the member does not follow")
+old, cluster = followed_postgres()
 begun, promoted = threading.Event(), threading.Event()
 Relay().see = lambda request: begun.set() or promoted.wait()
 

@@ -3,8 +3,8 @@
 Expected: `pending` for as long as the other server can go on with it. The control uses `dblink_exec`. It is played on request.
 """
 
-from lib import CONTROL, verdict, wait, wait_for
-from pgcommits import Background, one, start, waits_for_a_lock
+from lib import CONTROL
+from pgcommits import Background, judge_the_lookup_of_a_held_payment, one, start
 
 cluster = start(members=1)
 root = cluster.superuser()
@@ -16,12 +16,4 @@ session.execute(f"SELECT dblink_connect('other', '{other}')")
 txn = one(session, "SELECT synod_txn_id()")
 pay = "INSERT INTO payment SELECT 1 FROM pg_advisory_xact_lock(1)"
 Background(lambda: session.execute(f"SELECT dblink_{'exec' if CONTROL else 'send_query'}('other', '{pay}')"))
-wait_for("the payment to wait", lambda: waits_for_a_lock(cluster))
-[(said,)] = cluster.sql(f"SELECT synod_txn_status('{txn}')", **root)
-before = cluster.sql("TABLE payment", **root)
-holder.close()
-after = wait(lambda: cluster.sql("TABLE payment", **root), 5) or []
-verdict(
-    said != "pending" and before != after,
-    f"the lookup said {said} with {len(before)} payments, and now there are {len(after)}",
-)
+judge_the_lookup_of_a_held_payment(cluster, txn, holder, root)

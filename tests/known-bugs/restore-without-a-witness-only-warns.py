@@ -4,27 +4,20 @@ Expected: the restore has the payment, or is refused. Happens: it warns, and suc
 It is played on request.
 """
 
-import glob
-import os
-
-from lib import ACCOUNTS, CONTROL, PORT, WORK, Cluster, succeed, synod, verdict
-from lostwrite import PAID, balances, pay
+from lib import ACCOUNTS, CONTROL, PORT, WORK, Cluster, verdict
+from lostwrite import PAID, back_up_and_prune, balances, pay, rot
 
 place = f"{WORK}/place"
 cluster = Cluster().create("--lease", "3s")
 cluster.follow(place)
 cluster.sql(ACCOUNTS)
-cluster.backup(place)
-older = max(filter(os.path.isfile, glob.glob(f"{place}/backups/**", recursive=True)), key=os.path.getsize)
-cluster.wait_for_the_archive()
-succeed(synod("backup", "prune", "--from", place, "--keep", 7))
+older = back_up_and_prune(cluster, place)
 pay(cluster, is_lost=True)
 cluster.backup(place)
 cluster.wait_for_the_archive()
 cluster.remove()
 if not CONTROL:
-    with open(older, "r+b") as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 1000)[0] ^ 1]), 1000)
+    rot(older)
 restored = Cluster("restored", PORT + 50)
 status, said = restored.restore(place, "--lease", "3s")
 found = None if status else balances(restored.up())

@@ -10,6 +10,8 @@ import threading
 import psycopg
 import pymysql
 from lib import (
+    ACCOUNTS,
+    CONTROL,
     PORT,
     SYNOD,
     WORK,
@@ -271,3 +273,28 @@ class Relay:
                 sink.shutdown(socket.SHUT_RDWR)
             elif is_client:
                 source.shutdown(socket.SHUT_RDWR)
+
+
+def pay_behind_a_stray_file():
+    """The old server follows the cluster, and but for the control fails at `d/fee.ibd`. Gives both, and the payment's position."""
+    old = OldMariaDB()
+    old.sql("USE d", ACCOUNTS)
+    cluster = old.adopt()
+    succeed(old.cut_over())
+    old.follow_the_cluster(cluster)
+    if not CONTROL:
+        write(f"{old.dir}/d/fee.ibd", "left over")
+    cluster.sql("CREATE TABLE fee (id INT PRIMARY KEY)", user="app")
+    paid = cluster.commit("UPDATE account SET balance = 70 WHERE id = 1")
+    return old, cluster, paid
+
+
+def followed_postgres():
+    """An old server with the table `payment`, and a cluster of one that has caught up with it."""
+    old = OldPostgres()
+    old.sql("CREATE TABLE payment (id int)", user="app")
+    cluster, result = old.lay_out(members=1)
+    succeed(result)
+    old.start_members(cluster)
+    need(old.has_caught_up(1), "the member does not follow")
+    return old, cluster

@@ -10,7 +10,7 @@ import re
 import shutil
 
 import psycopg
-from lib import WORK, SetupFailed, command, need, one_line, spawn, succeed, wait_for, write
+from lib import SYNOD, WORK, SetupFailed, command, need, one_line, spawn, succeed, wait_for, write
 from pgmember import Sessions
 
 MAJOR = os.environ.get("PG_MAJOR")
@@ -76,6 +76,24 @@ class Pg(Sessions):
         return {member: one_line(it[0], 250) for member, it in found.items() if it}
 
 
+class PgOnSmallDisks(Pg):
+    """Each store has a disk of that size, in memory. It takes root."""
+
+    def __init__(self, disk_size):
+        super().__init__()
+        self.disk_size = disk_size
+
+    def up(self, **options):
+        for member in self.members:
+            store = f"{self.dir}/m{member}/store"
+            os.rename(store, store + ".first")
+            os.mkdir(store)
+            succeed(command("mount", "-t", "tmpfs", "-o", f"size={self.disk_size}", "tmpfs", store))
+            succeed(command("cp", "-a", store + ".first/.", store))
+            shutil.rmtree(store + ".first")
+        return super().up(**options)
+
+
 class StockPg:
     """An ordinary server, with the superuser postgres and the database d."""
 
@@ -112,3 +130,15 @@ class StockPg:
                 return last.fetchall() if last.description else []
         except psycopg.Error as error:
             raise SetupFailed(error) from error
+
+    def hand_over(self, cluster):
+        """Starts a cluster of three that was laid out to adopt this server, and cuts over to it."""
+        spawn("up.out", SYNOD, "up", "--dir", cluster.dir)
+        wait_for("the members to follow", lambda: self.sql("SELECT count(*) FROM pg_stat_replication") == [(3,)])
+        self.sql("CHECKPOINT")
+        write(self.dir + "/standby.signal", "")
+        shutil.chown(self.dir + "/standby.signal", "postgres")
+        self.stop()
+        self.start()
+        password = {**os.environ, "PGPASSWORD": "unused"}
+        succeed(cluster.command("cut-over", "--server", f"127.0.0.1:{self.port}", "--user", "postgres", env=password))
