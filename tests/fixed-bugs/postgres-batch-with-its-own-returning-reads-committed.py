@@ -10,15 +10,8 @@ The control has no `RETURNING`.
 
 from pgcommits import judge_a_crash_in_a_batch
 
-PAY = """import java.sql.*;
-class Pay { public static void main(String[] words) throws Exception {
-    Connection session = DriverManager.getConnection(words[0], "u", "p");
-    ResultSet id = session.createStatement().executeQuery("SELECT synod_txn_id()");
-    id.next();
-    System.out.println("ID " + id.getString(1));
+PREPARE = """
     String returning = words[1].equals("False") ? " RETURNING *" : "";
     PreparedStatement pay = session.prepareStatement("INSERT INTO payment VALUES (?)" + returning);
-    for (int key = 1; key <= 10; key++) { pay.setInt(1, key); pay.addBatch(); }
-    pay.executeBatch();
-} }"""
-judge_a_crash_in_a_batch(PAY, "key int PRIMARY KEY, memo text", held=6, payments=10)
+"""
+judge_a_crash_in_a_batch(PREPARE, "key int PRIMARY KEY, memo text", held=6, payments=10)

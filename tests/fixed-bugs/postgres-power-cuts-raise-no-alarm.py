@@ -21,7 +21,7 @@ import urllib.request
 from lib import CONTROL, need, read, verdict, wait, wait_for
 from pgkit import GAVE_UP, version_settings
 from pgscene import restart_point_everywhere
-from stresskit import ERRORS, Payments, Rig
+from stresskit import ERRORS, Payments, Rig, kill_or_cut_power
 
 FAULTS = next((int(it) for it in sys.argv[3:] if it.isdigit()), 6)
 CONF = "shared_buffers = 1MB\nmax_wal_size = 32MB\nmin_wal_size = 32MB\nmax_prepared_transactions = 4"
@@ -84,6 +84,14 @@ def write_back_the_notes(member):
             os.fdatasync(file.fileno())
 
 
+def before_a_cut(fault):
+    if fault % 3 == 0:
+        for member in rig.c.members:
+            rig.send(member, signal.SIGSTOP)
+        for member in rig.c.members:
+            write_back_the_notes(member)
+
+
 def scrubs(member):
     address = re.search(r'\[store\].*?metrics = "([^"]+)"', read(rig.c.config(member)), re.DOTALL)[1]
     with urllib.request.urlopen(f"http://{address}/metrics") as page:
@@ -96,18 +104,7 @@ threads = [threading.Thread(target=work, args=(it,), daemon=True) for it in rang
 for thread in (*threads, threading.Thread(target=make_restart_points, daemon=True)):
     thread.start()
 for fault in range(0 if CONTROL else FAULTS):
-    time.sleep(random.uniform(2, 5))
-    if fault % 3 == 2:
-        for member in rig.c.members:
-            rig.send(member, signal.SIGKILL, "store")
-    else:
-        for member in rig.c.members if fault % 3 == 0 else ():
-            rig.send(member, signal.SIGSTOP)
-        for member in rig.c.members if fault % 3 == 0 else ():
-            write_back_the_notes(member)
-        rig.cut_power(rig.c.members, torn=fault % 3 == 1)
-        for member in rig.c.members:
-            rig.boot(member)
+    kill_or_cut_power(rig, fault, before_a_cut)
     wait_for("the cluster", lambda: judge_alarms() or (rig.well(0) and payments.goes_on(1)), 120)
 wait_for("each chore to be done once", lambda: judge_alarms() or all(rounds), 120)
 is_on = False

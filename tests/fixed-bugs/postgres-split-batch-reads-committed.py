@@ -10,15 +10,6 @@ The control sends the batch inside a transaction.
 
 from pgcommits import judge_a_crash_in_a_batch
 
-PAY = """import java.sql.*;
-class Pay { public static void main(String[] words) throws Exception {
-    Connection session = DriverManager.getConnection(words[0], "u", "p");
-    session.setAutoCommit(words[1].equals("False"));
-    ResultSet id = session.createStatement().executeQuery("SELECT synod_txn_id()");
-    id.next();
-    System.out.println("ID " + id.getString(1));
-    PreparedStatement pay = session.prepareStatement("INSERT INTO payment VALUES (?)");
-    for (int key = 1; key <= 1000; key++) { pay.setInt(1, key); pay.addBatch(); }
-    pay.executeBatch();
-} }"""
-judge_a_crash_in_a_batch(PAY, "key int PRIMARY KEY", held=900, payments=1000)
+OPENING = 'session.setAutoCommit(words[1].equals("False"));'
+PREPARE = 'PreparedStatement pay = session.prepareStatement("INSERT INTO payment VALUES (?)");'
+judge_a_crash_in_a_batch(PREPARE, "key int PRIMARY KEY", held=900, payments=1000, opening=OPENING)

@@ -10,7 +10,6 @@ A number as the case says how many faults there are. It is played on request.
 import contextlib
 import glob
 import os
-import random
 import re
 import signal
 import sys
@@ -18,7 +17,7 @@ import threading
 import time
 
 from lib import CONTROL, need, verdict, wait_for
-from stresskit import ERRORS, Payments, Rig
+from stresskit import ERRORS, Payments, Rig, kill_or_cut_power
 
 FAULTS = next((int(it) for it in sys.argv[3:] if it.isdigit()), 6)
 rig = Rig("mariadb", size="4G", cnf="innodb_buffer_pool_size = 8M\ninnodb_log_file_size = 8M")
@@ -60,25 +59,21 @@ def notes(member):
     return glob.glob(f"{rig.home(member)}/store/engine/synod-origin-pages-*")
 
 
+def write_back_the_notes(_fault):
+    for member in rig.c.members:
+        rig.send(member, signal.SIGSTOP)
+    for path in (it for member in rig.c.members for it in notes(member)):
+        with contextlib.suppress(OSError), open(path) as file:
+            os.fdatasync(file.fileno())
+
+
 payments = Payments(rig, clients=3)
 threads = [threading.Thread(target=work, args=(it,), daemon=True) for it in range(len(CHORES))]
 for thread in threads:
     thread.start()
 wait_for("notes of pages", lambda: all(map(notes, rig.c.members)))
 for fault in range(0 if CONTROL else FAULTS):
-    time.sleep(random.uniform(2, 5))
-    if fault % 3 == 2:
-        for member in rig.c.members:
-            rig.send(member, signal.SIGKILL, "store")
-    else:
-        for member in rig.c.members:
-            rig.send(member, signal.SIGSTOP)
-        for path in (it for member in rig.c.members for it in notes(member)):
-            with contextlib.suppress(OSError), open(path) as file:
-                os.fdatasync(file.fileno())
-        rig.cut_power(rig.c.members, torn=fault % 3 == 1)
-        for member in rig.c.members:
-            rig.boot(member)
+    kill_or_cut_power(rig, fault, before_a_cut=write_back_the_notes)
     wait_for("the cluster", lambda: judge_alarms() or (rig.well(0) and payments.goes_on(1)), 180)
 wait_for("each chore to be done once", lambda: judge_alarms() or all(rounds), 180)
 is_on = False

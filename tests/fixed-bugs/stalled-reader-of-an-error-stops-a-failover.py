@@ -8,22 +8,10 @@ The message quotes the value that could not be cast. In the control, the clients
 import time
 
 from lib import CONTROL, verdict, wait
-from pgmember import Members
+from pgmember import vacuum_under_readers
 
-cluster = Members().create()
-cluster.sql(
-    "CREATE TABLE payment AS SELECT id, repeat('x', 8000000) note FROM generate_series(1, 4) id",
-    "CREATE TABLE probe (id int)",
-)
-primary, replicas = cluster.roles()
-readers = []
-for member in replicas:
-    cluster.catch_up(member)
-    readers.append(cluster.connect(member))
-    readers[-1].pgconn.send_query(b"SELECT note FROM payment" if CONTROL else b"SELECT note::int FROM payment")
-time.sleep(2)
-cluster.sql("UPDATE payment SET note = '' WHERE id = 1", "VACUUM payment", "INSERT INTO probe VALUES (1)")
-time.sleep(3)
+QUERY = b"SELECT note FROM payment" if CONTROL else b"SELECT note::int FROM payment"
+cluster, primary, readers = vacuum_under_readers(8000000, lambda reader: reader.pgconn.send_query(QUERY))
 cluster.crash(primary)
 began = time.monotonic()
 writes = wait(lambda: cluster.sql("INSERT INTO probe VALUES (2)", connect_timeout=2) == [], 30)

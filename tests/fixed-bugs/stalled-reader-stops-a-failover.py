@@ -9,25 +9,17 @@ those clients go away. The control's clients read their results.
 import time
 
 from lib import CONTROL, verdict, wait
-from pgmember import Members
+from pgmember import vacuum_under_readers
 
-cluster = Members().create()
-cluster.sql(
-    "CREATE TABLE payment AS SELECT id, repeat('x', 16000000) note FROM generate_series(1, 4) id",
-    "CREATE TABLE probe (id int)",
-)
-primary, replicas = cluster.roles()
-readers = []
-for member in replicas:
-    cluster.catch_up(member)
-    readers.append(cluster.connect(member))
+
+def ask(reader):
     if CONTROL:
-        readers[-1].execute("SELECT * FROM payment")
+        reader.execute("SELECT * FROM payment")
     else:
-        readers[-1].pgconn.send_query(b"SELECT * FROM payment")
-time.sleep(2)
-cluster.sql("UPDATE payment SET note = '' WHERE id = 1", "VACUUM payment", "INSERT INTO probe VALUES (1)")
-time.sleep(3)
+        reader.pgconn.send_query(b"SELECT * FROM payment")
+
+
+cluster, primary, readers = vacuum_under_readers(16000000, ask)
 status = cluster.synod("status").split("\n")[0]
 cluster.crash(primary)
 began = time.monotonic()

@@ -346,3 +346,16 @@ class Payments:
                                 f"payment {number} ({name}, {error}) reads {outcome} on {n}, which has it: {bool(there)}"
                             )
         return wrong[:8]
+
+
+def kill_or_cut_power(rig, fault, before_a_cut):
+    """After a pause, strikes all members as the number `fault` says: by a power cut, a torn one, or a kill of the stores."""
+    time.sleep(random.uniform(2, 5))
+    if fault % 3 == 2:
+        for member in rig.c.members:
+            rig.send(member, signal.SIGKILL, "store")
+    else:
+        before_a_cut(fault)
+        rig.cut_power(rig.c.members, torn=fault % 3 == 1)
+        for member in rig.c.members:
+            rig.boot(member)
