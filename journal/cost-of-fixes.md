@@ -4,6 +4,9 @@
 MariaDB's payments that read with `SELECT ... FOR UPDATE` lost 22%, those of five round trips 9%, and PostgreSQL's main payment 8%.
 No cost shows on the row store, or in keyed reads on MariaDB or PostgreSQL.
 
+[At aa4686f8](#with-mariadbs-page-check-at-aa4686f8) the main payments had lost 46% on MariaDB and 9% on PostgreSQL in closed loops.
+With rows five times the size of MariaDB's cache, uniform transfers kept their rate, at a p99 that was 15% higher.
+
 At the earlier 74099735 no cost showed on MariaDB. PostgreSQL's payments that read `FOR UPDATE` had lost about 40% on 16 connections, and were not measured again.
 
 ## Method
@@ -72,7 +75,7 @@ its cluster, and other payments of several round trips followed. Payments a seco
 
 After 74099735, MariaDB's [reordering was deleted](bugs/reordering-shows.md). Each request of a strong session is now confirmed by itself, and
 PostgreSQL checks each query's tables against its snapshot. So 97bbc832 was compared with 4b19dad3, on the same day, by the
-same method and on the same kind of machine. Fixes merged after 4b19dad3 are in [the next section](#the-latest-fixes-up-to-5bb1c138).
+same method and on the same kind of machine. Fixes merged after 4b19dad3 are in [the next section](#further-fixes-up-to-5bb1c138).
 
 Each closed loop lasted 6 s, and an engine's loops ran in the table's order. Every check of the answers passed, no attempt in a
 closed loop failed, no cluster failed over, and no run was dropped. Payments or reads a second:
@@ -106,7 +109,7 @@ The p99 of two of those loops rose steeply. In ms:
 - The first pair of runs was the most disturbed. The cores waited for their host for 29 s in all in the old commit's run and 16 s
   in the new one's, against 2 to 8 s in the others. That may explain the row store's 104,110 and MariaDB's 40,098 reads.
 
-## The latest fixes, up to 5bb1c138
+## Further fixes, up to 5bb1c138
 
 97bbc832 was compared with 5bb1c138 on 2027-01-10, by the same method and on the same kind of machine, with closed loops
 of 6 s in the table's order. Every check of the answers passed, and so did `synod verify` on each cluster. No attempt failed,
@@ -135,9 +138,58 @@ no cluster failed over, and no run was dropped. Payments or reads a second, unle
   schema changes (3f0f4866). No loop here has a failover or a schema change. Nor were the probed rates, `for-update`,
   `inserts-first` or MariaDB's `reads` measured again.
 
+## With MariaDB's page check, at aa4686f8
+
+MariaDB now [checks each page against a note](bugs/old-page-allows-an-overdraft.md), and runs without native asynchronous I/O.
+97bbc832 was compared with aa4686f8 on 2027-01-10, by the same method, on a machine of the same kind that ran nothing else.
+The closed loops lasted 6 s, in the table's order. Every check of the answers passed, and so did `synod verify` on these clusters.
+No attempt failed, no cluster failed over, and no run was dropped. Payments a second, unless the row says otherwise:
+
+| Figure | 97bbc832: runs 1 / 2 / 3 | Median | aa4686f8: runs 1 / 2 / 3 | Median | Ratio | Ranges |
+|---|---|--:|---|--:|--:|---|
+| PostgreSQL, `main` (128) | 17,932 / 17,145 / 10,789 | 17,145 | 16,421 / 12,115 / 15,556 | 15,556 | 0.91 | overlap |
+| PostgreSQL, `five-trips` (16) | 6,540 / 6,377 / 4,288 | 6,377 | 6,521 / 6,502 / 7,019 | 6,521 | 1.02 | overlap |
+| MariaDB, `main` (256) | 27,607 / 26,522 / 23,655 | 26,522 | 14,348 / 14,626 / 13,912 | 14,348 | 0.54 | **apart** |
+| MariaDB, `five-trips` (16) | 6,798 / 6,736 / 6,407 | 6,736 | 6,130 / 5,023 / 6,144 | 6,130 | 0.91 | **apart** |
+| Row store, `main` (1,000) | 145,604 / 158,912 / 145,946 | 145,946 | 151,820 / 123,563 / 151,396 | 151,396 | 1.04 | overlap |
+| PostgreSQL, `main` (128), p99 in ms | 12.7 / 12.5 / 22.6 | 12.7 | 12.9 / 21.3 / 14.2 | 14.2 | 1.12 | overlap |
+| MariaDB, `main` (256), p99 in ms | 16.4 / 17.2 / 19.8 | 17.2 | 122.6 / 122.5 / 132.4 | 122.6 | 7.12 | **apart** |
+| Row store, `main` (1,000), p99 in ms | 15.6 / 14.3 / 17.0 | 15.6 | 44.5 / 19.3 / 16.7 | 19.3 | 1.24 | overlap |
+
+- **No further cost shows.** MariaDB's main payment has lost 46%, as at 5bb1c138, and its `five-trips` 9%, as at 4b19dad3.
+  Neither of those commits ran in this series.
+- PostgreSQL's main payment is 9% lower by the medians, against 7% and 8% before. Each commit had one disturbed run: the cores waited
+  for their host for 81 s on the old commit's third PostgreSQL cluster and 58 s on the new one's second, against at most 2 s on the others.
+  Without those two runs the ranges are apart.
+- The row store's p99 was 44.5 ms in one new run in which the host took no time. The cause is unknown.
+
+### Rows five times the size of MariaDB's cache
+
+Those loops fit in the cache, so they say little about the page check. The same runs therefore also made uniform transfers on 64 connections,
+for 10 s after 2 s of warm-up, among a million accounts with 250 more bytes each. That table's file took 324 to 340 MiB on each member.
+The loop ran once with the usual cache of 4 GiB, last on the MariaDB cluster above, and once on a new cluster with 64 MiB. Both used `O_DIRECT`.
+The old commit's server reported native asynchronous I/O as on, with 4 writing threads, and the new one's as off, with 14.
+
+| Figure | 97bbc832: runs 1 / 2 / 3 | Median | aa4686f8: runs 1 / 2 / 3 | Median | Ratio | Ranges |
+|---|---|--:|---|--:|--:|---|
+| 4 GiB, transfers a second | 24,321 / 23,460 / 24,981 | 24,321 | 23,661 / 23,866 / 21,743 | 23,661 | 0.97 | overlap |
+| 4 GiB, p99 in ms | 5.0 / 5.4 / 4.7 | 5.0 | 5.4 / 5.3 / 6.3 | 5.4 | 1.08 | overlap |
+| 64 MiB, transfers a second | 3,858 / 3,012 / 3,576 | 3,576 | 3,498 / 3,724 / 3,652 | 3,652 | 1.02 | overlap |
+| 64 MiB, p50 in ms | 11.1 / 15.4 / 12.1 | 12.1 | 10.3 / 10.0 / 9.9 | 10.0 | 0.82 | **apart** |
+| 64 MiB, p99 in ms | 102.8 / 115.6 / 110.3 | 110.3 | 132.7 / 124.9 / 127.4 | 127.4 | 1.15 | **apart** |
+
+- **With the small cache no loss of rate shows, but the p99 is 15% higher,** and the p50 is 18% lower. The primary then read and wrote
+  about 5,000 to 7,500 pages a second each. With 4 GiB it read and wrote none.
+- A small loss of rate is not excluded. In the old commit's second run with 64 MiB the cores waited 37 s for their host, against at most 4 s
+  in the others. The new median is 2% below the mean of the other two old runs.
+- These figures hold every fix since 97bbc832, and not the page check alone. The disk's latency was not measured, and no slower disk was tried.
+  The notes had room in the kernel's cache.
+- With 64 MiB the answers were checked too, no attempt failed and no cluster failed over, but `synod verify` was not run.
+
 ## Repeating it
 
 The script started each of `bench/systems.py`'s Synod systems, and called `work.pay` with the rate `max` for the closed loops. The probes were `search.bracket` over `work.probe`.
 The row with uniform accounts is `synod load --skew=uniform --style=interactive --for-update`. `bench/run --rows main,for-update` measures the same at full length.
 For the later fixes, the rows are `main,inserts-first,for-update,five-trips,reads`.
-For the latest, they are `main,five-trips,reads`.
+For 5bb1c138 they are `main,five-trips,reads`, and for aa4686f8 `main,five-trips`.
+The rows beyond the cache are `synod load --skew=uniform --account-bytes=250`, with `innodb_buffer_pool_size = 64M` in a copy of `bench/peers/innodb.cnf`.

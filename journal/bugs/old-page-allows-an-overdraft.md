@@ -26,6 +26,10 @@ That should cost throughput on a disk that is slow to answer. We loaded 700,000 
 | before | 14.0, 17.2, 14.5 | 6.8 to 9.7 |
 | with the notes | 22.0, 15.8, 14.5 | 5.2 to 10.5 |
 
+Later, on a machine that ran nothing else, aa4686f8 was [compared with release 97bbc832](../cost-of-fixes.md#rows-five-times-the-size-of-mariadbs-cache) in three runs each, with rows five times the size of a cache of 64 MiB.
+It made 3,652 uniform transfers a second (3,498 to 3,724) against 3,576 (3,012 to 3,858), so no loss of rate shows. Its p99 was 127 ms against 110, and higher in every run.
+That includes every other fix since the release, and no slower disk was tried.
+
 **What is left.** `mariadb-backup` reads past the library, and a copy has no notes. So a member that is rebuilt from such a disk gets the old page: `tests/known-bugs/rebuild-copies-an-old-page.py`. The notes could travel with the copy if they were taken before it begins, which was not built.
 By reasoning, these are left to the comparison too: a page that has not been written since the upgrade or a rebuild, a note that a power cut or a restore takes back together with its page, and most pages under `O_DIRECT_NO_FSYNC`. The scrub does not read the notes.
 
