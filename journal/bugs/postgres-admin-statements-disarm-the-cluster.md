@@ -8,6 +8,8 @@
 
 **Fix.** A statement that drops or renames that role, or takes away its login, superuser or replication, is refused. The tap ends a pause unless another member is the primary and this one admits sessions.
 
+At first the library also ended the server's own pause for a limit that is too low, in a standby that was being adopted. That server then stopped, and `raised-limit-stalls-the-adoption.py` failed. Now only a member's store asks for it, and only once it has let sessions in.
+
 **Cost.** A superuser who writes `pg_authid` directly is not stopped. A role that was barred earlier stays so.
 
 **Tests.** `tests/fixed-bugs/postgres-admin-statements-disarm-the-cluster.py`.

@@ -27,7 +27,7 @@ pub fn run() -> ! {
     let socket = store::connect(Inheritance::TAP_SOCKET).unwrap_or_else(|_| process::vanish());
     let (mut sent, mut to, mut hidden) = (Lsn(0), Lsn(0), None);
     let mut signalled = None;
-    let mut holdups = Holdups::default();
+    let (mut holdups, mut has_served) = (Holdups::default(), false);
     let mut last_round = (memory.door(), Instant::now());
     loop {
         // All requests wait for a chosen commit that its process does not show.
@@ -72,7 +72,9 @@ pub fn run() -> ! {
             memory.takes_logins.store(server::takes_logins().into(), SeqCst);
             holdups.look();
             // An operator's pause must keep the member neither from taking over, nor from catching up to take logins again.
-            if memory.follows_another.load(SeqCst) == 0 || memory.door() == Door::Closed {
+            // Until a session has been let in, a pause is the server's own, for a limit that is too low.
+            has_served |= memory.door() != Door::Closed;
+            if has_served && (memory.lacks_primary.load(SeqCst) != 0 || memory.door() == Door::Closed) {
                 server::resume_replay();
             }
         }

@@ -41,8 +41,8 @@ pub struct Memory {
     pub replayed: SharedLsn,
     /// How often in a row replay has rejected the record after that.
     pub rejections: AtomicU32,
-    /// Set while the store knows that another member is the primary.
-    pub follows_another: AtomicU32,
+    /// Set while a member knows of no other that is the primary. A standby outside a cluster never has it.
+    pub lacks_primary: AtomicU32,
     /// Set once the server itself takes logins. A standby does only when it knows all transactions that are open.
     pub takes_logins: AtomicU32,
 

@@ -84,7 +84,7 @@ async fn exchange_news(instance: &Instance, runtime: &Runtime<Postgres>, denied:
     let memory = instance.server.memory();
     loop {
         let follows_another = runtime.lease_holder().is_some_and(|(member, _)| member != instance.member);
-        memory.follows_another.store(follows_another.into(), SeqCst);
+        memory.lacks_primary.store((!follows_another).into(), SeqCst);
         let text = runtime.primary().map(|it| format!("the primary is member {} at {}", it.member, it.sql));
         memory.primary.set(&text.unwrap_or_default());
         denied.add(memory.denied_logins.swap(0, SeqCst));
