@@ -48,10 +48,25 @@ Each ran once through the router, on three members of 15.20. The three drivers w
 
 ## Versions
 
-The library builds for 15, 16, 17 and 18. On 18, all 47 tests of `postgres::` passed in one run, with the check for blank pages and strong reads. No test has run on 16 or 17.
+The library builds for 15, 16, 17 and 18. On 18, all 47 tests of `postgres::` passed in one run, with the check for blank pages and strong reads.
 
 Later runs on 18 had four failures. One was [a fault in the test](fault-test-changes.md#a-postgresql-primary-that-cannot-write-its-wal). The test of crashes in `forks` missed a file, and two in `escapes` waited in vain for a slot to be read and for a healthy cluster.
 Their output was not kept, and their causes were not found. On 18.6 each then passed 13 times, eight of those with eight clusters and twelve busy loops on four cores. The rest of `postgres::` passed there too.
+
+At 7e42de27, after many changes to the library, the three newer versions ran side by side on eight cores of a busy machine. The folders were on tmpfs, so these runs say nothing of a disk.
+
+| Passed | 16.14 | 17.10 | 18.6 |
+|---|---|---|---|
+| `postgres::`, without the rolling upgrade | 68 of 70 | 68 of 70 | 68 of 70 |
+| `promises::`, on PostgreSQL | 21 of 21 | 21 of 21 | 21 of 21 |
+| `operations::`, on PostgreSQL, of those among 26 that ended in four minutes | 24 of 24 | 23 of 23 | 21 of 22 |
+| Cases of 35 scripts, mostly recent ones, in `tests/fixed-bugs`, at their first play | 52 of 53 | 52 of 53 | 52 of 53 |
+
+On 18, `force_says_what_may_be_lost_and_then_goes_on_with_one_member` failed, with twelve tests at once on those cores. The run was cut off before it printed why, and the cause was not found. Alone, the test passed once.
+
+The other failures were the same on each version, and came from their set-up. Two tests in `upgrades` open folders and an archive that were recorded on 15, and Synod rightly refuses those with "the rows belong to PostgreSQL 15".
+`slow-login-passes-the-closing-of-postgres.py` looks for its old server in `/usr/lib/postgresql`, which was empty. With a link there to the version's programs, it passed on all three.
+The three tests that had once failed on 18 passed. The other scripts were not played.
 
 To run the tests on another version, put its programs first in `PATH`, set `PG_CONFIG`, and have no `/usr/lib/postgresql`. The planted bugs are built while the tests run, so `PG_CONFIG` must still be set then.
 
