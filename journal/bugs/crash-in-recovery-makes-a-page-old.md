@@ -8,6 +8,8 @@
 
 **Fix.** Before a page is written with a lower LSN than its note, the tablespace's notes are removed, and the folder is synced.
 
+A second independent test raised no false alarm in 198 rounds with 289 faults inside recovery, and caught the former build in its second round. But 97bbc832 lowers LSNs and leaves the notes. So the alarm remains if that release is killed inside a recovery after a rollback, and this one recovers next: `tests/known-bugs/older-release-killed-in-recovery-makes-a-page-old.py`. The manual's rollback removes the notes.
+
 **Cost.** Each write of a page also opens and reads its note, under one lock. After such a recovery, that table's pages are covered only from their next write.
 
 **Tests.** `tests/fixed-bugs/crash-in-recovery-makes-a-page-old.py`.

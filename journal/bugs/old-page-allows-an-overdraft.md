@@ -13,7 +13,7 @@ The checks at a start go through the library too, so recovery cannot hide an old
 |---|---|
 | One noted page for each file | It shows an old file, and no lost write |
 | Note each write at once, and at a start forget the notes beyond the checkpoint, as [on PostgreSQL](../postgres-page-notes.md) | InnoDB logs no whole pages. A page that was written beyond the checkpoint can hold changes from before it, so a kill would hide their loss |
-| Keep a write in memory until its file is synced, and note it then | Chosen. Each note is true after any crash, needs no sync, and stays true if a release without notes runs on the rows |
+| Keep a write in memory until its file is synced, and note it then | Chosen. Each note is true after any crash, and needs no sync. We also took it to stay true if a release without notes runs on the rows. It does not if that release is killed [inside a recovery](crash-in-recovery-makes-a-page-old.md) |
 | Stand in for `io_uring_submit` | The end of a read is seen by inlined code, which no library can replace. So native asynchronous I/O is off |
 
 The notes of rows that are found to be a copy are removed, since they may be of another moment. Such rows keep [their own rules](restored-files-lack-a-payment.md).
