@@ -2783,3 +2783,4 @@ Each check was made by somebody who had not written the change.
 - **These scripts have more cases,** and their former case as it was: `damaged-file-map-is-never-noticed.py`, `interrupted-force-takes-writes-that-abandoning-loses.py`, `postgres-ignores-the-operators-login-rules.py`, `postgres-restarted-replica-is-not-scrubbed.py`,
   `postgres-snapshot-is-wrong-after-a-migration.py`, `postgres-strangers-take-all-connections.py`, `procedure-commits-behind-its-own-handled-abort.py` and `reprepared-insert-loses-its-rows.py`. *Check, by reading: stricter.*
 - **The unit tests of PostgreSQL's slots and scrub, and the router's mock protocol,** follow new signatures. *Check: as strict.* No assertion has changed.
+- **`known.py`** takes a row store's `unclear` for a write that was never sent, since its preparation was interrupted. That ID read `committed` before [its fix](bugs/timed-out-preparation-keeps-its-id.md). The finding still breaks B15 and D22, but the short run in CI exits with 3 for it. *Check: pending.*
