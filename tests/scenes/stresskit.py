@@ -41,6 +41,13 @@ def within(seconds, work):
     return result[0] if result else None
 
 
+def dirty_pages(fd, at=0, length=1 << 32):
+    """How many pages of that part of a file the kernel has yet to write."""
+    answer = ctypes.create_string_buffer(40)
+    LIBC.syscall(451, fd, struct.pack("QQ", at, length), answer, 0)  # cachestat
+    return struct.unpack("5Q", answer.raw)[1]
+
+
 def code(error):
     if isinstance(error, psycopg.Error):
         return error.sqlstate or "lost"
@@ -160,13 +167,8 @@ class Rig:
     def write_back_some(self, n, share):
         """Has the kernel write that share of the dirty pages, as it may at any time."""
 
-        def dirty(fd, at, length):
-            answer = ctypes.create_string_buffer(40)
-            LIBC.syscall(451, fd, struct.pack("QQ", at, length), answer, 0)  # cachestat
-            return struct.unpack("5Q", answer.raw)[1]
-
         def visit(fd, at, length):
-            if not dirty(fd, at, length):
+            if not dirty_pages(fd, at, length):
                 return 0
             if length > 4096:
                 return visit(fd, at, length // 2) + visit(fd, at + length // 2, length // 2)
