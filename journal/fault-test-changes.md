@@ -2783,4 +2783,7 @@ Each check was made by somebody who had not written the change.
 - **These scripts have more cases,** and their former case as it was: `damaged-file-map-is-never-noticed.py`, `interrupted-force-takes-writes-that-abandoning-loses.py`, `postgres-ignores-the-operators-login-rules.py`, `postgres-restarted-replica-is-not-scrubbed.py`,
   `postgres-snapshot-is-wrong-after-a-migration.py`, `postgres-strangers-take-all-connections.py`, `procedure-commits-behind-its-own-handled-abort.py` and `reprepared-insert-loses-its-rows.py`. *Check, by reading: stricter.*
 - **The unit tests of PostgreSQL's slots and scrub, and the router's mock protocol,** follow new signatures. *Check: as strict.* No assertion has changed.
-- **`known.py`** takes a row store's `unclear` for a write that was never sent, since its preparation was interrupted. That ID read `committed` before [its fix](bugs/timed-out-preparation-keeps-its-id.md). The finding still breaks B15 and D22, but the short run in CI exits with 3 for it. *Check: pending.*
+- **`known.py`** takes a row store's `unclear` for a write that was never sent, since its preparation was interrupted. That ID read `committed` before [its fix](bugs/timed-out-preparation-keeps-its-id.md). The finding still breaks B15 and D22, but the short run in CI exits with 3 for it. *Check: weaker for that finding alone. It hides no `committed` and no loss.*
+  A record with the finding exits with 3. It exits with 1 if it is edited so that the ID reads `committed`, or the error is not an interruption, or a write that is in the log passes as such a write. That last ID gets the label too, but the log, the sums and the reads give new findings. By reading, an acknowledged write never gets it.
+  The label is a little wider than the known issue: it does not ask whether the connection has committed since, or whether the ID read `aborted` before.
+- **26 scripts take their shared set-up from `tests/scenes`** (0393be85 and dba0b9a6), and `crash-in-recovery-makes-a-page-old.py` takes its own from `longredo.py` (321128bf). *Check, by reading: as strict.* No limit, timing, workload, seed or verdict has changed, nor any control.
