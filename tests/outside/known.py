@@ -12,7 +12,11 @@ ISSUES = [  # the engines, the finding, and words of the known issue
     ("mariadb postgres", "the I/O error of a failing disk", "A failing disk gives clients the server's own errors"),
     ("mariadb postgres", UNCLEAR.format("declined function"), "a payment that a function declines"),
     ("postgres", UNCLEAR.format("(guarded|declined alone)"), "postgres-declined-payment-reads-unclear"),
-    ("rowstore", r"aborted, but reads unclear \(.*: not sent\), after an interrupted prep", "preparation was interrupted"),
+    (
+        "rowstore",
+        r"aborted, but reads unclear \(.*: not sent\), after an interrupted prep",
+        "preparation was interrupted",
+    ),
     ("rowstore mariadb postgres", "has just been replaced", "late-answers-make-two-members-pass-as-primary"),
     ("mariadb", "after a void change", "lost-primary-is-rebuilt-after-a-change"),
     ("mariadb", "after a crash at the end of an ALTER TABLE", "crash-at-the-end-of-an-alter-costs-the-rows"),
